@@ -1,4 +1,4 @@
-# Prometheus rules for Tessera. docs/alerts.md says what each alert means and what to do.
+# Prometheus rules for Tessera. docs/troubleshooting.md says what each alert means and what to do.
 # They expect one cluster to a scrape job, and job names that begin with "tessera".
 groups:
   - name: tessera-clients

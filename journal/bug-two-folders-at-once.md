@@ -12,7 +12,7 @@ In one try of three, three ranges never took a commit again. No data was destroy
 
 With only the first mended, two of four tries on real processes were still stuck after four turns, one for the second cause and one for the second and third.
 
-**Fix.** Rule R19 in [the protocol](../docs/protocol.md#disks-and-clocks-that-lie), which has the reasons why each part is safe.
+**Fix.** Rule R19 in [the protocol](../docs/recovery.md), which has the reasons why each part is safe.
 
 - A joint step that is turned back needs only the old set, and the planner turns one back that would need both folders.
 - A move between two folders makes the joint step twice, so that its last step needs only the new set.

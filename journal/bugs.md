@@ -97,7 +97,7 @@ In the protocol. Scripts are in `testing/sim/tests/schedules/regressions.rs`.
   A recollected decision was lost again at the next start, and half a transfer with it (`a_recollected_decision_outlasts_a_restart`). A floor reported before a restart
   still made a quorum (`a_report_from_before_a_restart_makes_no_quorum`). Two of five that had lost the same vote talked each other out of it (`two_of_five_…_though_a_third_is_down`).
 - Under heavy load, a range without a majority [crowded out all other keys](bystanders.md), first in the coordinators and then in the client. Found by
-  [the runs under load](../docs/promises.md#under-load). Guarded by `schedules/bystanders.rs`, `a_range_that_refuses_…` in the client, and the scenario `crowded-outage`.
+  [the runs under load](long-test-runs.md#under-load). Guarded by `schedules/bystanders.rs`, `a_range_that_refuses_…` in the client, and the scenario `crowded-outage`.
 - Of two copies from one node, one could get none of the copy rate, and its range's writers were then all but stopped. Found by watching those runs.
   Guarded by `copies_from_one_source_take_turns`.
 - Three in which an attempt that was invalid committed after all, because a disk lost its accept or its promise. The witness had dropped its record on reaching a floor

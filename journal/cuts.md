@@ -42,7 +42,7 @@ The second kind is the price of a log that does not travel. In one that was trac
 Those seeds often have no backlog, so that every straggler copies.
 
 In simulated time, with a tick of a second, the archive of idle ranges lags by less than two seconds, and by less than three when any holder loses power.
-[The backup's journal](backup.md) has the figures of real processes. While no archive is set there is no timer, message or file. A turn looks at two empty lists, and a batch of the store takes one lock; that was not timed.
+[The backup's journal](shipping.md) has the figures of real processes. While no archive is set there is no timer, message or file. A turn looks at two empty lists, and a batch of the store takes one lock; that was not timed.
 
 ## A second reading of the simulator's checks
 

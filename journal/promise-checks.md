@@ -1,6 +1,6 @@
 # Checking every promise on real processes
 
-[The list of promises](../docs/promise-list.md) is fixed, and each build is checked against it by someone who did not write the code. This note
+[The list of promises](promise-list.md) is fixed, and each build is checked against it by someone who did not write the code. This note
 has every run, the failed ones too. The tools share no code with `testing/`, and are not in this repository.
 
 - **The check** runs six or seven nodes as processes, each with its own network namespace and ext4 disk, under load, faults and changes of the map.

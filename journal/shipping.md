@@ -36,7 +36,7 @@ The options in the last column were rejected by arithmetic or by reading, and no
 
 ## Figures
 
-All are from three cores of a host whose load was 50 to 70, with the nodes, the load and the readers on them. [The manual](../docs/backup.md#figures) has the main ones.
+All are from three cores of a host whose load was 50 to 70, with the nodes, the load and the readers on them. [The manual](operating-in-detail.md#figures) has the main ones.
 The CPU for a transfer rose by 4 to 10% at 4,000 a second. At 10,000 it was 256, 256 and 260 µs against one run of 233. The p99 was higher in two of three runs and the median
 in all three (72, 46 and 45 ms against 29, 35 and 40), but the cores were full and also ran the feed, so that says little about a quiet machine. The feed's lag at p99 was 2.2 to 2.4 s,
 and 2.9 to 3.2 s in longer runs that overloaded the cores, or shared them with an unoptimised `s3s-fs`.

@@ -22,7 +22,7 @@ PROMETHEUS = "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=
 @contextlib.contextmanager
 def prometheus(cluster: Cluster, folder: Path) -> Iterator[Callable[[str], Any]]:
     """Gives a function that runs a query."""
-    config = block("yaml", (ROOT / "docs/alerts.md").read_text()).replace("15s", "1s")
+    config = block("yaml", (ROOT / "docs/operations.md").read_text()).replace("15s", "1s")
     targets = [node["http"] for node in cluster.nodes.values()]
     (folder / "prometheus.yml").write_text(re.sub(r"targets: .*", f"targets: {targets}", config))
     shutil.copy(ROOT / "deploy/alerts.yml", folder)

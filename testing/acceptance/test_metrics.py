@@ -7,6 +7,7 @@ from cluster import ROOT, Cluster, eventually, run
 from tessera import Client, Transaction
 
 RULES = ROOT / "deploy/alerts.yml"
+TROUBLESHOOTING = (ROOT / "docs/troubleshooting.md").read_text()
 ALERTS = re.findall(r"alert: (\w+)", RULES.read_text())
 
 
@@ -17,13 +18,13 @@ def test_the_rules_pass_promtool() -> None:
 
 def test_every_alert_is_tested_and_explained() -> None:
     assert set(re.findall(r"- alertname: (\w+)", RULES.with_suffix(".test.yml").read_text())) == set(ALERTS)
-    assert re.findall(r"^### (\w+)", (ROOT / "docs/alerts.md").read_text(), re.MULTILINE) == ALERTS
+    assert re.findall(r"^\| (Tessera\w+)", TROUBLESHOOTING, re.MULTILINE) == ALERTS
 
 
 def test_a_node_has_every_metric_that_the_rules_and_the_document_name(secured: Cluster) -> None:
     _, text = secured.get("n1", "/metrics", secured.admin)
     run("promtool", "check", "metrics", stdin=text)
-    for name in re.findall(r"tessera_\w+", RULES.read_text() + (ROOT / "docs/alerts.md").read_text()):
+    for name in re.findall(r"tessera_\w+", RULES.read_text() + TROUBLESHOOTING):
         assert re.search(rf"\b{name}\b", text), name
 
 

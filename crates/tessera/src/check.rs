@@ -177,7 +177,7 @@ fn report(checked: &[Checked], replaced: Vec<Flaw>, common: &Common) -> Result<(
     let json = json!({"ranges": checked.len(), "rows": rows, "outcomes": outcomes, "replaced": replaced, "flaws": left});
     common.print(json, lines.join("\n"));
     if left.iter().any(|flaw| flaw.first_difference.is_some()) {
-        Err(Exit::Differ.because("replicas differ, and the majority may be the wrong one; see \"Check the replicas\" in the runbook \
+        Err(Exit::Differ.because("replicas differ, and the majority may be the wrong one; see \"Check the replicas\" in docs/troubleshooting.md \
              before you use --replace"))
     } else if !left.is_empty() {
         Err(Exit::Unchecked.because("some replicas did not answer; check again once they are up and current"))

@@ -63,7 +63,7 @@ fn alarm(reports: &Reports, range: u64, dispute: &pb::Dispute) -> Option<String>
         }
         _ => return None,
     };
-    Some(format!("{words}; see \"Replicas differ\" in the runbook"))
+    Some(format!("{words}; see \"Replicas differ\" in docs/troubleshooting.md"))
 }
 
 pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, common: &Common) -> Result<()> {

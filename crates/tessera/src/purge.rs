@@ -168,6 +168,7 @@ fn report(map: &Map, prefix: &str, left: &Left, common: &Common) -> Result<()> {
     if left.is_empty() {
         return Ok(());
     }
-    Err(Exit::Unchecked
-        .because("the purge is not complete; see \"Erase deleted rows\" in the runbook, and run it again"))
+    Err(Exit::Unchecked.because(
+        "the purge is not complete; see \"Erase deleted rows\" in docs/operations.md, and run it again",
+    ))
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# The runbook says to restart one node at a time, and to go on when /readyz says that it is ready. Here n1 misses
+# The manual says to restart one node at a time, and to go on when /readyz says that it is ready. Here n1 misses
 # many writes, and n2 is stopped as soon as n1 says that it is ready. If n1 is still behind then, only one replica
 # executes, nothing can be forgotten, and payments are refused. The small nodes and the low copy rate stand for a
 # node that has much to catch up with.

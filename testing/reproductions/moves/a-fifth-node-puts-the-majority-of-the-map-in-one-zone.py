@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Three nodes are in three zones, and two more are added to zone a. Then zone a is lost for good. The runbook says
+# Three nodes are in three zones, and two more are added to zone a. Then zone a is lost for good. The manual says
 # that any one zone can be lost.
 #
 # What must happen: the system range has grown to five replicas only if no zone then holds a majority of them, so

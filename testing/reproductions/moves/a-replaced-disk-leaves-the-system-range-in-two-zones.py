@@ -4,7 +4,7 @@
 #
 # What must happen: every range, the system range too, is in three zones again.
 #
-# PAUSED=1 pauses `balance`; docs/autopilot.md says that lost disks are looked after whatever is paused. With
+# PAUSED=1 pauses `balance`; docs/operations.md says that lost disks are looked after whatever is paused. With
 # CONTROL=1 the node returns on its own disk.
 import atexit, base64, json, os, shutil, signal, subprocess as sp, sys, tempfile, time, urllib.request
 

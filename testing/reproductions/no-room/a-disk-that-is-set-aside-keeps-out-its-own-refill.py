@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Three nodes, as in the runbook, have disks under half full. One gives its disk up, as after `tessera check`,
+# Three nodes, as in the manual, have disks under half full. One gives its disk up, as after `tessera check`,
 # `node disown`, or a journal that is damaged or old. The data that it sets aside stays on the same disk as its
 # refill.
 #

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# The disks of three nodes fill up, and one node is stopped, as the runbook advises. The rows are deleted, and
+# The disks of three nodes fill up, and one node is stopped, as the manual advises. The rows are deleted, and
 # writes go on for longer than the backlog lasts. The node starts again. The range now has 40 MB, but the node's
 # disk of 256 MiB still holds the deleted rows, and there is no other node to take its place.
 #

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A node is away while its ranges grow, and returns to backlogs that are larger than its disk. The runbook leads
+# A node is away while its ranges grow, and returns to backlogs that are larger than its disk. The manual leads
 # there: it says to stop a node whose disk is full. Here that befalls n2 and n3, one after the other and through
 # different ranges. Then all the rows that filled them are deleted.
 #

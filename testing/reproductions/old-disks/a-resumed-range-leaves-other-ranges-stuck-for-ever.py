@@ -2,7 +2,7 @@
 """Range 1 is on n1 n2 n3, and range 2 on n4 n5 n6. Transfers run between them while n3 is down. n1's disk is
 rolled back in place, and n1 and n3 start while the others are paused, so that range 1 may forget transfers that
 range 2 has committed and not yet applied. The others wake. If range 1 halts, the operator runs `tessera range
-resume`, as "A range has halted" in the runbook says.
+resume`, as "A range has halted" in the manual says.
 
 What must happen: no account of range 2, whose disks had no fault, stays stuck. Once a range is resumed, a
 committed attempt whose part it can no longer give ends in its other ranges too, and is reported.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While n3 is down, n1 and n2 write epochs that split a range. n2 returns to a snapshot from before that, n1 is
 paused, and n2 and n3 are asked to write other epochs under the same numbers. Then n1 wakes, and the operator
-follows "A range has halted" in the runbook.
+follows "A range has halted" in the manual.
 
 What must happen: equal epochs mean equal maps (promise 6).
 

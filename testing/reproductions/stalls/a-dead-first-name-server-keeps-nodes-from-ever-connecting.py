@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Nodes advertise host names, as in the runbook. The first of the two name servers dies, as it does when its zone
+# Nodes advertise host names, as in the manual. The first of the two name servers dies, as it does when its zone
 # is lost. Every name still resolves, after the resolver's default wait of five seconds. One node is dead with its
 # zone, and a second restarts.
 #

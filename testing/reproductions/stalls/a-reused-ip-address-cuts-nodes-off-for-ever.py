@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Nodes advertise host names, as in the runbook. n2 and n3 restart on each other's IP addresses, as pods and DHCP
+# Nodes advertise host names, as in the manual. n2 and n3 restart on each other's IP addresses, as pods and DHCP
 # machines may, and the name service is five seconds late. So each node that dials a name reaches the wrong node
 # at first.
 #

@@ -13,7 +13,7 @@ fn status_names_the_ranges_that_have_no_majority() {
     assert!(text.contains("n1 n2 n3  no majority") && text.contains("a majority in ranges 1"), "{text}");
 }
 
-/// As the runbook says. One drain alone would wait for the other node, which could keep the zones apart.
+/// As the manual says. One drain alone would wait for the other node, which could keep the zones apart.
 #[test]
 fn the_nodes_of_a_lost_zone_are_drained_together() {
     let dev = Dev::start("--nodes 6 --ranges 4");

@@ -1,8 +1,8 @@
 # The list of promises
 
 These are the promises of Tessera's requirements and of its own documents at `40a5ed0`. Speed targets are left out. The list and its numbers are fixed,
-so that every build is checked against the same one; [the journal](../journal/promise-checks.md) has the results. It also describes the documents as they
-were at that commit. [promises.md](promises.md) says where each promise ends today.
+so that every build is checked against the same one; [the journal](promise-checks.md) has the results. It also describes the documents as they
+were at that commit. [promises.md](../docs/promises.md) says where each promise ends today.
 
 A *record* is every call that clients made, with its times, its node and its answer, beside the faults, the nodes' exits, their maps and the operators' commands.
 Where a document's *Limits* weakens one of the requirements, the promise stands here at full strength, and the weakening is noted.

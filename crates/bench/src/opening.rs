@@ -3,6 +3,9 @@
 //! Each batch of accounts is written only if all of them are absent, together with a note of itself, and a
 //! set of accounts gets a note when it is fully open. An account that a note covers is the benchmark's own, and
 //! may have a history. Any other that exists is someone else's, and stops the run before its first transfer.
+//!
+//! The notes of a range's batches lie in a folder beside its first account, since no one range could take those of a large
+//! cluster. The folders are listed under `bench/`, and deleted once their set is open.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::limits::STEPS_MAX;
 use tessera_client::{Client, Scan, Transaction, Verdict};
 
@@ -22,7 +25,10 @@ pub const TRANSFERRED: &str = "bench/transferred";
 /// Followed by the size of the set.
 const OPEN_SETS: &str = "bench/accounts/";
 /// Followed by the size of the set, the batch's first index and the index after its last, with slashes between.
+/// It follows a folder's account. Builds of cluster version 7 wrote it with nothing in front.
 const OPEN_BATCHES: &str = "bench/batches/";
+/// Followed by the size of the set, a slash and the index of the folder's account.
+const FOLDERS: &str = "bench/folders/";
 /// An account takes a guard and a put, and the note one step more.
 const BATCH_MAX: usize = (STEPS_MAX - 1) / 2;
 const AT_ONCE_PER_NODE: usize = 16;
@@ -30,9 +36,9 @@ const AT_ONCE_MAX: usize = 512;
 
 /// Returns every set of accounts that is now open.
 pub async fn open(client: &Client, team: &Team, accounts: Accounts) -> Result<Vec<Accounts>> {
-    let mut sets = open_sets(client).await?;
+    let (mut sets, share) = (open_sets(client).await?, team.part.share(accounts.0));
     if !sets.contains(&accounts) {
-        let (share, mut opened) = (team.part.share(accounts.0), Opened::read(client).await?);
+        let mut opened = Opened::of(sets.iter().map(as_batch).collect());
         while let Some(taken) =
             write(client, &share, accounts, opened).await.context("cannot open the accounts")?
         {
@@ -48,7 +54,63 @@ pub async fn open(client: &Client, team: &Team, accounts: Accounts) -> Result<Ve
     }
     team.meet("opened").await?;
     client.put(format!("{OPEN_SETS}{}", accounts.0), "").await?;
+    let folders =
+        Folder::all(client).await?.filter(|it| it.accounts == accounts && share.contains(&it.index));
+    let deletions = stream::iter(folders).map(|folder| folder.delete(client));
+    deletions.buffer_unordered(AT_ONCE_PER_NODE).try_collect::<()>().await?;
     Ok(sets)
+}
+
+/// Where the notes of some batches are.
+#[derive(Clone, Copy)]
+struct Folder {
+    accounts: Accounts,
+    index: u32,
+}
+
+impl Folder {
+    async fn all(client: &Client) -> Result<impl Iterator<Item = Self> + use<>> {
+        let listed = notes(client, FOLDERS).await?.into_iter().filter(|[size, index]| index < size);
+        Ok(listed.map(|[size, index]| Self { accounts: Accounts(size), index }))
+    }
+
+    fn listing(self) -> String {
+        format!("{FOLDERS}{}/{}", self.accounts.0, self.index)
+    }
+
+    fn prefix(self) -> String {
+        format!("{}.{OPEN_BATCHES}", self.accounts.number(self.index))
+    }
+
+    fn note(self, batch: &Range<u32>) -> String {
+        format!("{}{}/{}/{}", self.prefix(), self.accounts.0, batch.start, batch.end)
+    }
+
+    async fn batches(self, client: &Client) -> Result<Vec<[u32; 3]>> {
+        notes(client, &self.prefix()).await
+    }
+
+    async fn delete(self, client: &Client) -> Result<()> {
+        let keys = self.batches(client).await?.into_iter().map(|[_, start, end]| self.note(&(start..end)));
+        edit_all(client, keys.collect(), |all, key| all.delete(key)).await?;
+        edit_all(client, vec![self.listing()], |all, key| all.delete(key)).await
+    }
+}
+
+async fn edit_all(
+    client: &Client,
+    keys: Vec<String>,
+    edit: fn(Transaction, &String) -> Transaction,
+) -> Result<()> {
+    for keys in keys.chunks(STEPS_MAX) {
+        let receipt = client.transact(keys.iter().fold(Transaction::new(), edit)).await?;
+        ensure!(receipt.is_committed(), "a change of the notes ended as {:?}", receipt.verdict);
+    }
+    Ok(())
+}
+
+fn as_batch(set: &Accounts) -> [u32; 3] {
+    [set.0, 0, set.0]
 }
 
 /// The accounts that benchmarks have opened: by the size of each set, runs of indexes, in order and apart.
@@ -58,7 +120,10 @@ struct Opened(BTreeMap<u32, Vec<Range<u32>>>);
 impl Opened {
     async fn read(client: &Client) -> Result<Self> {
         let mut batches = notes(client, OPEN_BATCHES).await?;
-        batches.extend(open_sets(client).await?.iter().map(|set| [set.0, 0, set.0]));
+        let folders = stream::iter(Folder::all(client).await?).map(|folder| folder.batches(client));
+        batches.extend(folders.buffer_unordered(AT_ONCE_PER_NODE).try_concat().await?);
+        // These come last, since a set has its note before its folders go.
+        batches.extend(open_sets(client).await?.iter().map(as_batch));
         Ok(Self::of(batches))
     }
 
@@ -111,9 +176,17 @@ async fn write(
 ) -> Result<Option<Number>> {
     let (routing, opened) = (client.routing(), Arc::new(opened));
     let at_once = AT_ONCE_MAX.min(AT_ONCE_PER_NODE * routing.nodes.len());
-    let writes = batches(accounts.by_range(&routing), share).into_iter().map(|batch| {
+    let spans = accounts.by_range(&routing).into_iter();
+    let spans = spans.map(|span| span.start.max(share.start)..span.end.min(share.end));
+    let spans: Vec<_> = spans
+        .filter(|span| !span.is_empty())
+        .map(|span| (Folder { accounts, index: span.start }, span))
+        .collect();
+    let listings = spans.iter().map(|(folder, _)| folder.listing());
+    edit_all(client, listings.collect(), |all, key| all.put(key, "")).await?;
+    let writes = batches(spans).into_iter().map(|(folder, batch)| {
         let (client, opened) = (client.clone(), opened.clone());
-        tokio::spawn(async move { (batch.len(), write_batch(&client, accounts, batch, &opened).await) })
+        tokio::spawn(async move { (batch.len(), write_batch(&client, folder, batch, &opened).await) })
     });
     let mut writes = stream::iter(writes).buffer_unordered(at_once);
     let (began, mut shown, mut done) = (Instant::now(), Instant::now(), 0);
@@ -134,11 +207,11 @@ async fn write(
 
 async fn write_batch(
     client: &Client,
-    accounts: Accounts,
+    folder: Folder,
     batch: Range<u32>,
     opened: &Opened,
 ) -> Result<Option<Number>> {
-    let note = format!("{OPEN_BATCHES}{}/{}/{}", accounts.0, batch.start, batch.end);
+    let (accounts, note) = (folder.accounts, folder.note(&batch));
     let numbers: Vec<_> =
         batch.map(|index| accounts.number(index)).filter(|&number| !opened.contains(number)).collect();
     if numbers.is_empty() {
@@ -155,10 +228,10 @@ async fn write_batch(
 }
 
 /// Batches that each lie in one range, taken from the ranges in turn so that all nodes have work.
-fn batches(spans: Vec<Range<u32>>, share: &Range<u32>) -> Vec<Range<u32>> {
-    let of_span = |span: Range<u32>| {
-        let (start, end) = (span.start.max(share.start), span.end.min(share.end));
-        (start..end).step_by(BATCH_MAX).map(move |first| first..end.min(first + BATCH_MAX as u32)).enumerate()
+fn batches(spans: Vec<(Folder, Range<u32>)>) -> Vec<(Folder, Range<u32>)> {
+    let of_span = |(folder, Range { start, end }): (Folder, Range<u32>)| {
+        let firsts = (start..end).step_by(BATCH_MAX);
+        firsts.map(move |first| (folder, first..end.min(first + BATCH_MAX as u32))).enumerate()
     };
     let mut batches: Vec<_> = spans.into_iter().flat_map(of_span).collect();
     batches.sort_by_key(|(round, _)| *round);

@@ -51,7 +51,13 @@ fn an_account_that_no_run_opened_is_left_alone_and_the_rest_are_opened_only_once
         assert_eq!(dev.run("get acct/50000000").succeeds(), "0");
     }
     dev.run("delete acct/50000000").succeeds();
+    assert!(dev.run("scan --prefix bench/folders/").succeeds().contains("5000/3750"));
     assert_clean(&dev.json(&format!("{TRANSFER} 5000 --seconds 0.1")));
+    for prefix in
+        ["acct/00000000.bench/batches", "acct/75000000.bench/batches", "bench/batches", "bench/folders"]
+    {
+        assert_eq!(dev.run(&format!("scan --prefix {prefix}/5000/")).succeeds(), "", "a note was left");
+    }
 }
 
 #[test]

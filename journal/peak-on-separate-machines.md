@@ -103,3 +103,8 @@ Our second try failed by our own mistake, probably because we restarted some ser
 and gave up 200, while the hosts kept back 27%. An earlier build had 35,966 on other machines, so **a regression on small servers is not ruled out**.
 
 On 120 servers of four cores, 300,000 Zipf transfers a second took 5.2 letters each, against 1.1 on thirty. Only 463 stars formed in a second. The run was too short for the autopilot to act.
+
+## The last questions
+
+7. Now that a lagging node catches up, does the peak hold through a power cut, a drain and a stalled disk? If not, which of the three gives transfers up? One machine cannot cut the power of a node or cap its disk while 29 others keep their own processors.
+8. On one machine, the first touch of a fresh page stops the protocol thread for up to 10 ms. Is that part of the tail on separate machines too?

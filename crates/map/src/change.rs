@@ -90,7 +90,7 @@ pub enum Change {
     },
     /// The member whose right to rejoin dates from this epoch runs again, and takes its name back. Only it proposes that.
     Return(NodeId, Epoch),
-    /// Another incarnation now runs in the place of the member whose right to rejoin dates from this epoch. Only that incarnation proposes it.
+    /// Another incarnation now runs in place of the member whose right to rejoin dates from this epoch. Only it proposes this.
     Renew(NodeId, Epoch, Replacement),
     /// Begins this cluster version. An operator has seen that the members up to `last_node` speak it, so it lapses if another joins.
     Finalize {

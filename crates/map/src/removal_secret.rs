@@ -1,7 +1,7 @@
 //! A removal secret is added only to the very map on which its removal was decided.
 //!
 //! A map's hash is a sum of quick digests, so a removed node can make up a map with the hash of a true one. A member
-//! that had taken it would add the removal secret to it, and would then be listened to.
+//! that had taken it would add the secret to it, and would then be listened to.
 
 use ring::hmac;
 use tessera_model::codec;
@@ -9,7 +9,8 @@ use tessera_model::codec;
 use crate::{Edit, Map, Member, Removal};
 
 impl Map {
-    /// For someone who only watches. It has no removal secret and no member's token, and no hash from which one could be worked out.
+    /// For someone who only watches. It has no removal secret and no member's token, and no hash from which one could
+    /// be worked out.
     #[must_use]
     pub fn without_secrets(&self) -> Self {
         let mut map = self.clone();

@@ -22,7 +22,8 @@ impl Map {
         self.header.extension.restored.as_deref()
     }
 
-    /// The first map of a cluster that begins with a cut. The names that its source had removed stay removed, with new removal secrets.
+    /// The first map of a cluster that begins with a cut. The names that its source had removed stay removed, with new
+    /// removal secrets.
     #[must_use]
     pub fn restoring(
         mut self,

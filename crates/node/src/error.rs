@@ -82,7 +82,7 @@ impl Error {
 #[error("the node is starting or stopping; ask again in a moment, or ask another node")]
 pub struct NotRunning;
 
-/// What ends a node's incarnation under one identity.
+/// What ends an incarnation.
 #[derive(Debug)]
 pub(crate) enum Fault {
     /// The disk may have lost a promise, for this reason. The node starts again as a candidate.

@@ -46,7 +46,8 @@ impl Process {
     }
 
     /// The rule for every write that fails: if it lacked room, the node pauses and tries again, until it is asked to stop.
-    /// An incarnation begins again, as after a crash. A change of disks goes on at the same step, since its reason is only in memory.
+    /// An incarnation begins again, as after a crash. A change of disks goes on at the same step, since its reason is
+    /// only in memory.
     fn waits_out(&self, error: &Error) -> bool {
         if !error.is_lack_of_room() || self.inbox.is_stopping() {
             return false;

@@ -1,7 +1,8 @@
 //! Whether a store was written from the journal that lies beside it.
 //!
-//! The store has the journal's running hash at its applied position and at its reach, and each stands for all batches up to there.
-//! Where the journal has neither of the two, the store's rows are never used, and it only remains to ask whose they are.
+//! The store has the journal's running hash at its applied position and at its reach, and each stands for all batches
+//! up to there. Where the journal has neither of the two, the store's rows are never used, and it only remains to ask
+//! whose they are.
 
 use std::collections::BTreeMap;
 use std::path::Path;

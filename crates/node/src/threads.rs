@@ -1,6 +1,6 @@
 //! Starts the node's threads, and keeps a protocol thread on one core, whose cache then keeps the protocol's state.
 //!
-//! A new thread inherits the cores of the thread that starts it, and would compete with a pinned one for all its incarnation.
+//! A new thread inherits the cores of the thread that starts it, and would compete with a pinned one for as long as it runs.
 //! Those that are started here leave that core first, and `clippy.toml` sees to it that all of this crate's are.
 #![expect(clippy::disallowed_methods, reason = "this is the one place")]
 

@@ -1,6 +1,6 @@
 //! How a span gets from one store to another.
 //!
-//! The giver reads it in [chunks](chunk). The receiver writes those, and the tail of later writes, into the
+//! The source reads it in [chunks](chunk). The receiver writes those, and the tail of later writes, into the
 //! table files of a [draft], and [staging] sees these files through to their install.
 
 pub mod chunk;

@@ -9,7 +9,7 @@ What must happen: the write is not lost.
     THEN=moves     the range is moved from n2 to n4
     THEN=drained   n2 is drained and removed
     THEN=repaired  the range is moved from the paused n1 to n4, as the autopilot does
-    THEN=loops     n2 is restarted 33 times, which is more than its chain of boots holds (BOOTS_MAX in boot.rs)
+    THEN=loops     n2 is restarted 33 times, which is more than its chain holds (INCARNATIONS_MAX in trust/incarnation.rs)
     THEN=power     n1 is killed where it stands, and started again, so it has lost track of how far n2 had come
 """
 import json, os, shutil, signal, subprocess, sys, tempfile, time

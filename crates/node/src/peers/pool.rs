@@ -1,7 +1,7 @@
 //! The threads that serve the connections to peers: the core thread, or else up to a few others.
 //!
 //! Each has an event loop of its own, so a packet wakes only the thread that will read it. A connection is one future
-//! for all its incarnation, which keeps its messages in order. When the number of threads changes, that future moves to its
+//! for as long as it lasts, which keeps its messages in order. When the number of threads changes, that future moves to its
 //! new thread the next time that it is woken, and its [`Socket`](super::socket::Socket) follows.
 
 use std::future::poll_fn;

@@ -1,7 +1,7 @@
 //! How long a quorum's votes usually take to reach this node.
 //!
 //! Lag shows only the waits in nodes' inboxes. A round also has those in networks, kernels and disks, which on busy or
-//! distant machines make every attempt older than the set times expect. Retrying them all would make that worse.
+//! distant machines make every attempt older than the set times expect. Asking again about them all would make that worse.
 
 use std::time::Duration;
 

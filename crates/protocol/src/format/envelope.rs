@@ -32,7 +32,7 @@ pub(crate) enum Contents {
     /// To a founder: the first map.
     Invite(Box<Map>),
     /// To a candidate: a map in which it has a place. To a lost member: one which says so. Each comes with the hashes of
-    /// the maps that its receiver has missed, up to its own.
+    /// the maps that its recipient has missed, up to its own.
     InviteLate(Box<Map>, Vec<(Epoch, u64)>),
     /// From a member at this address that has moved or is lost, and may have lost track of the others. Since version 8, as are the next two.
     AskAddresses(ClusterId, Address),

@@ -47,7 +47,7 @@ pub(super) struct Pilot {
     findings: Vec<Change>,
     /// Nodes that a peer could not reach, and since when this node has been trying.
     suspects: BTreeMap<NodeId, Instant>,
-    /// Timed here and not in the map, where a wrong clock could expedite a repair.
+    /// Timed here and not in the map, where a wrong clock could start a repair early.
     quiet_since: BTreeMap<NodeId, Instant>,
     steer_at: Instant,
     strained_since: BTreeMap<Strain, Instant>,

@@ -25,7 +25,8 @@ pub(super) struct Inbound {
     news_due: Option<Instant>,
 }
 
-/// A lost member is heard only once it knows that it is lost. Until then it may be the very incarnation whose words were discounted.
+/// A lost member is heard only once it knows that it is lost. Until then it may be the very incarnation whose words
+/// were discounted.
 fn is_admitted(map: &Map, packet: &Packet) -> bool {
     map.is_present(packet.from) || map.rejoin_right(packet.from).is_some_and(|it| it.since <= packet.epoch)
 }

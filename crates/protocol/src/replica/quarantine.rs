@@ -1,4 +1,5 @@
-//! A replica is in *quarantine* while its records and rows may rest on the word of a removed node (`member/trust/unconfirmed_reports.rs`).
+//! A replica is in *quarantine* while its records and rows may rest on the word of a removed node
+//! (`member/trust/unconfirmed_reports.rs`).
 //!
 //! It stays unvouched, as if it were still away, and asks the other holders to fence all that it has heard of. When they
 //! have forgotten that without it, each true attempt is in their rows, and no other can ever commit. It then takes a copy,

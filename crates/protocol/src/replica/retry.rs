@@ -1,4 +1,4 @@
-//! Retrying what an attempt has waited for too long.
+//! Asking again for whatever an attempt has waited for too long.
 //!
 //! In a healthy cluster every message is sent once and nothing here ever runs. All of it is safe at
 //! any time, so the only question is how soon: at once when a peer has gone quiet, and slowly when

@@ -107,7 +107,8 @@ impl Correspondence {
 #[derive(Default)]
 pub(crate) struct Acknowledgements {
     peers: HashMap<NodeId, Correspondence>,
-    /// For each incarnation: the journal accounts for every packet that showed less than this as synced. A kill may take later ones.
+    /// For each incarnation: the journal accounts for every packet that showed less than this as synced. A kill may
+    /// take later ones.
     accounted: HashMap<IncarnationId, Position>,
     /// What outages had added to the lists when all was last saved.
     outage_bytes: usize,

@@ -1,6 +1,6 @@
 //! Telling a disk that was rolled back from one that was only switched off (R14).
 //!
-//! Each start adds a random incarnation to a chain in the journal. Peers remember the latest incarnation they
+//! Each start adds an incarnation, with a random id, to a chain in the journal. Peers remember the latest incarnation they
 //! have met and how far its journal had come. A disk whose chain does not contain that point is
 //! older than something it once said, and may have lost a promise.
 
@@ -31,7 +31,7 @@ impl Incarnation {
     }
 }
 
-/// A point in a node's incarnation that it has shown to a peer.
+/// A point in a node's history that it has shown to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastSeen {
     pub number: u64,
@@ -130,7 +130,7 @@ impl Restarts {
     }
 }
 
-/// The node's own last-seen record of itself, which it keeps in memory that outlasts the process and is no part of the disk.
+/// How far the node has come. It keeps this in memory that outlasts the process and is no part of the disk.
 /// It is raised after each sync, before anything that reports that sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchor {
@@ -142,7 +142,8 @@ pub struct Anchor {
 /// Whose anchor it is: the cluster, and the member's token.
 pub type AnchorKey = (ClusterId, u64);
 
-/// The incarnation that journaled a batch. A store keeps it with its rows, and so can be told from any that another journal filled.
+/// The incarnation that journaled a batch. A store keeps it with its rows, and so can be told from any that another
+/// journal filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Author {
     pub member: AnchorKey,
@@ -298,7 +299,8 @@ impl Chain {
             || self.is_reinstated_after(last_seen)
     }
 
-    /// Whether the incarnation that was sighted had noted a packet of the peer which this disk has not, its last note being that one.
+    /// Whether the incarnation that was last seen had noted a packet of the peer which this disk has not, its last note
+    /// being that one.
     pub fn lacks_note(&self, last_seen: LastSeen, last_heard: Position) -> bool {
         // A note that a kill has taken was in a batch that a later incarnation has written anew.
         let has_that_batch = || {
@@ -307,7 +309,8 @@ impl Chain {
         last_heard < last_seen.last_heard && has_that_batch()
     }
 
-    /// Whether the sighted incarnation ends short of that point, though no incarnation since has been an unproven start. This is the latest of those.
+    /// Whether the incarnation that was last seen ends short of that point, though no start since has been unproven.
+    /// This is the latest of those.
     pub fn is_cut_short_unnoticed(&self, last_seen: LastSeen, latest: Option<UnprovenStart>) -> bool {
         let mut later = self
             .0

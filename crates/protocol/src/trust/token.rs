@@ -1,8 +1,9 @@
 //! The token that a clean stop leaves, which proves the disk to one later start (R14).
 //!
-//! It is the last fact of an incarnation, so a disk that has it has all that this incarnation promised. But a snapshot has it too. So the
-//! system range lets only one start use it up, and until then no start from that disk goes on without an absent voter,
-//! even if its anchor is there. The start that uses it up thus knows that no other has voted unseen.
+//! It is the last fact of an incarnation, so a disk that has it has all that this incarnation promised. But a snapshot
+//! has it too. So the system range lets only one start use it up, and until then no start from that disk goes on
+//! without an absent voter, even if its anchor is there. The start that uses it up thus knows that no other has voted
+//! unseen.
 //!
 //! The token is journaled twice. The anchor cannot cover an incarnation's last batch, so it covers an *announcement*, which binds
 //! the next start as the token does and proves nothing.
@@ -64,7 +65,8 @@ impl UsedTokens {
     }
 }
 
-/// A member's row in the system range: the latest of its tokens that was used up, and by which incarnation. It voids all earlier ones.
+/// A member's row in the system range: the latest of its tokens that was used up, and by which incarnation. It voids
+/// all earlier ones.
 fn encode_use(number: u64, user: IncarnationId) -> Value {
     Value::new([&number.to_be_bytes()[..], &user.0.to_be_bytes()].concat())
 }

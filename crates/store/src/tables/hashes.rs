@@ -1,7 +1,7 @@
 //! Which history of its journal the tables hold.
 //!
-//! Two histories of one incarnation have the same [authors](super::authors). So the journal's running hashes at the applied position and
-//! at the reach are stored with those two as well.
+//! Two histories of one incarnation have the same [authors](super::authors). So the journal's running hashes at the
+//! applied position and at the reach are stored with those two as well.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -16,7 +16,8 @@ use crate::Error;
 
 pub(super) const HASHES: &[u8] = b"hashes";
 
-/// In memory, those of all batches from the applied position on, since any of them may become the next applied position or reach.
+/// In memory, those of all batches from the applied position on, since any of them may become the next such position,
+/// or the reach.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Hashes(BTreeMap<Position, JournalHash>);
 

@@ -76,7 +76,8 @@ fn a_table_is_passed_over_wherever_a_crash_has_cut_the_last_records() {
     }
 }
 
-/// RocksDB takes the zeros for padding. The records that they replace added the newest rows, and later ones an applied position past those.
+/// RocksDB takes the zeros for padding. The records that they replace added the newest rows, and later ones an applied
+/// position past those.
 #[test]
 fn a_manifest_that_has_lost_records_from_its_midst_is_not_believed() {
     for is_a_table_missing in [false, true] {

@@ -6,7 +6,8 @@ use tessera_protocol::report::Event;
 use super::rejoin_rights::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
 use super::*;
 
-/// Reboots 3, whose disk has 1 as lost with a right to rejoin, once before and once after 1 is disowned by force. It cannot hear 2 meanwhile.
+/// Reboots 3, whose disk has 1 as lost with a right to rejoin, once before and once after 1 is disowned by force. It
+/// cannot hear 2 meanwhile.
 fn reboot_around_a_disowning(cluster: &mut Script) {
     let absence = cluster.cut(&[2], &[3]);
     cluster.crash(3);

@@ -462,8 +462,9 @@ fn a_healthy_range_does_not_wait_for_a_recovery_that_has_ended() {
     cluster.finish();
 }
 
-/// The replacement has a machine of its own. While that is paused, the address leads to the first machine, where 1 commits a write
-/// with 3 alone. Then the address leads to the replacement again, and 3 is set back and meets 2. No operator says anything.
+/// The replacement has a machine of its own. While that is paused, the address leads to the first machine, where 1
+/// commits a write with 3 alone. Then the address leads to the replacement again, and 3 is set back and meets 2. No
+/// operator says anything.
 #[test]
 fn an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_disk() {
     let [paused, mut cluster] = [(); 2].map(|()| {

@@ -140,7 +140,7 @@ fn a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what
     assert!(cluster.count(Event::RollbackFound) > 0);
 }
 
-/// In both histories 2 has written more packets to 1 than it keeps packet stamps of, and has heard no answer. It has written
+/// In both histories 2 has written more packets to 1 than it keeps stamps of, and has heard no answer. It has written
 /// more in the one that goes on, so only the length of its journal tells.
 #[test]
 fn a_witness_whose_packet_stamps_cannot_be_checked_is_heeded_while_the_journal_is_short_of_what_it_saw() {
@@ -166,7 +166,8 @@ fn a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_w
     has_both_writes_or_refuses(&mut cluster);
 }
 
-/// 1 has missed a removal, so 2 reads none of its packets. It answers them, which tells 1 that its new incarnation is at its address.
+/// 1 has missed a removal, so 2 reads none of its packets. It answers them, which tells 1 that its new incarnation is
+/// at its address.
 #[test]
 fn a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed() {
     let (mut cluster, rules) = roll_back_after(100);
@@ -314,7 +315,7 @@ fn a_witness_that_has_only_listened_is_heeded_after_the_node_was_killed_just_as_
     }
 }
 
-/// The packet stamps of the packets to 3 take more room than is to be journaled between two checkpoints.
+/// The stamps of the packets to 3 take more room than is to be journaled between two checkpoints.
 #[test]
 fn the_packet_stamps_for_a_silent_peer_do_not_bring_on_one_checkpoint_after_another() {
     let mut plan = Plan::unattended(3, &[&[1, 2, 3]]);

@@ -205,7 +205,8 @@ fn two_of_five_recollect_their_votes_for_the_id_though_a_third_is_down() {
     it_is_recovered_at_its_id(cluster, &[1, 2, 5, 3], 2);
 }
 
-/// 1 and 3 have both applied the write, so 2 needs no vote. At its next start it hears only 1, and has no cached timestamps from before.
+/// 1 and 3 have both applied the write, so 2 needs no vote. At its next start it hears only 1, and has no cached
+/// timestamps from before.
 #[test]
 fn a_replica_that_needed_no_vote_casts_none_at_its_next_start() {
     let mut plan = plan(&[&[1, 2, 3]]);

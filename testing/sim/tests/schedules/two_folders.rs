@@ -64,7 +64,8 @@ fn a_range_that_is_between_two_folders_of_one_node_outlasts_a_dead_disk() {
     }
 }
 
-/// The step may have been settled while the replacement ran, and a replica may say so only now, before the planner has turned it back.
+/// The step may have been settled while the replacement ran, and a replica may say so only now, before the planner has
+/// turned it back.
 #[test]
 fn a_joint_step_does_not_go_on_to_the_replacement_once_the_first_folder_is_back() {
     for stage in 0..2 {
@@ -129,8 +130,8 @@ fn a_joint_step_is_turned_back_under_the_folder_that_the_system_range_needs() {
     cluster.finish();
 }
 
-/// Ranges 2 and 3 have passed to the replacement, and 1 and 4 have not. A write to all is under way when its coordinator's disk dies. It holds
-/// up the moves of all, and they never have their quorums at once.
+/// Ranges 2 and 3 have passed to the replacement, and 1 and 4 have not. A write to all is under way when its
+/// coordinator's disk dies. It holds up the moves of all, and they never have their quorums at once.
 #[test]
 fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {
     for delay in 0..24 {

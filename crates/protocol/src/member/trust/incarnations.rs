@@ -135,7 +135,7 @@ impl Member {
         is_readable.then_some(packet)
     }
 
-    /// Whether the sender has seen a point of this node's incarnation that its disk lacks, so that the disk must go.
+    /// Whether the sender has seen a point in this node's history that its disk lacks, so that the disk must go.
     fn is_exposed_by(&mut self, packet: &Packet, seen: LastSeen) -> bool {
         let is_rolled_back = self.is_rolled_back_from(packet.from, seen);
         let has_strayed = self.acknowledgements.shows_a_stranger(
@@ -215,7 +215,8 @@ impl Member {
         }
     }
 
-    /// Judges the journal that has been replayed. An anchor proves nothing if no unproven start could show that it was left behind.
+    /// Judges the journal that has been replayed. An anchor proves nothing if no unproven start could show that it was
+    /// left behind.
     pub fn weigh_disk(&mut self, anchor: Option<Anchor>, copied: bool) -> Trust {
         let (chain, last) = (&self.context.node.chain, self.context.journal.synced());
         let may_be_left = self

@@ -3,12 +3,12 @@
 //! Only a majority of the system range that has lost a promise can write two maps for one epoch. Each would then give
 //! other meanings to the same generations and nodes, and nothing tells which is right. So a node reads no packets and
 //! takes no requests for as long as it hears from a peer whose map is not one of those that led to its own.
-//! A whole map comes with the hashes of the maps that its receiver has missed, and a node that still lacks some asks its peers.
+//! A whole map comes with the hashes of the maps that its recipient has missed, and a node that still lacks some asks its peers.
 //! From cluster version 8 that goes only for the recent ones, and `lookup` finds the others in the system range.
 //!
 //! A node that was removed can make up a map too, and give it to a member that has missed the removal. But it does not know
-//! the removal's secret. So a packet that does not show all the reader's removal secrets is not read, and stops nobody. Its sender
-//! is given the map if it is only behind, and is itself stopped if it is on another branch.
+//! the removal's secret. So a packet that does not show all the reader's removal secrets is not read, and stops nobody.
+//! Its sender is given the map if it is only behind, and is itself stopped if it is on another branch.
 
 mod lookup;
 #[cfg(test)]

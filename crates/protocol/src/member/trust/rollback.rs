@@ -3,7 +3,7 @@
 //! The journal soon grows past what a witness saw of it, so its length shows that only for a while. But the node also
 //! notes in which batch it last had a packet from each peer, and tells that peer. Only another packet from the peer can
 //! raise that, and the first that comes says how high it once was. A peer that was not heard meanwhile, or whose old
-//! packet comes first, still has the packet stamps of the other history's packets (`acknowledgement.rs`).
+//! packet comes first, still has the stamps of the other history's packets (`acknowledgement.rs`).
 
 use tessera_map::Nodes;
 use tessera_model::{Instant, NodeId};

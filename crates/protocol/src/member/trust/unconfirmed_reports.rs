@@ -1,10 +1,10 @@
 //! What a node has been told while it was out of touch, and so could not know that the teller had been removed.
 //!
-//! A node is *in touch* while it reads packets from a quorum of the system range or of one of its own, the teller aside. Those would have
-//! the secret of a removal, and could not be read before the map had it too. Whoever tells it of attempts, rows or restarts
-//! at another time is a *reporter*, until it is in touch again.
+//! A node is *in touch* while it reads packets from a quorum of the system range or of one of its own, the teller
+//! aside. Those would have the secret of a removal, and could not be read before the map had it too. Whoever tells it
+//! of attempts, rows or restarts at another time is a *reporter*, until it is in touch again.
 //!
-//! If it learns of a sealed removal first, and a reporter is gone from the map, the removed node's key may have told it
+//! If it learns of a removal secret first, and a reporter is gone from the map, the removed node's key may have told it
 //! anything. Its replicas then go into quarantine (`replica/quarantine.rs`), and it takes back the restarts that it had
 //! from that node alone. All this only withholds what a network could lose, so a false alarm costs nothing but time.
 
@@ -139,8 +139,9 @@ impl Member {
         Some(std::mem::replace(told, known))
     }
 
-    /// This node passes on an incarnation that it has not met because an earlier incarnation may have vouched for it. That cannot be so
-    /// if the incarnation before it has met this incarnation. Without that proof, no replica may answer anyone before it is passed on.
+    /// This node passes on a peer's incarnation that it has not met, because an earlier one of its own may have vouched
+    /// for it. That cannot be so if an earlier one of the peer has met this node's present one. Without that proof, no
+    /// replica may answer anyone before it is passed on.
     pub(in crate::member) fn settle_unconfirmed_reports(&mut self) {
         for (node, number) in self.unconfirmed_reports.withheld.clone() {
             let has_met_us = self.context.node.links.get(node).is_some_and(|link| link.session.has_met_us);

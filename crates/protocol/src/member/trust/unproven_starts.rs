@@ -1,7 +1,8 @@
 //! Telling a folder that was left behind, beside its anchor, from one whose node was only killed (R14).
 //!
 //! The incarnation that went on elsewhere began with no anchor, and so had to meet witnesses. But other replicas may take their
-//! places. So every node keeps each such [`UnprovenStart`], and every packet brings all that its sender knows of, as it brings the map.
+//! places. So every node keeps each such [`UnprovenStart`], and every packet brings all that its sender knows of, as it
+//! brings the map.
 //!
 //! A removed node may have made one up, which would have its member call a replica out of its quarantine. So an unproven start
 //! that only a reporter has told of is withheld when that node proves to be removed (`unconfirmed_reports.rs`).
@@ -37,7 +38,8 @@ impl Incarnations {
 }
 
 impl Member {
-    /// Unconfirmed reports set no disk aside. A disk that has missed an unproven start is only suspect, and so waits for those who can tell.
+    /// Unconfirmed reports set no disk aside. A disk that has missed an unproven start is only suspect, and so waits
+    /// for those who can tell.
     pub(in crate::member) fn hear_of_unproven_starts(&mut self, packet: &Packet) {
         for (&node, &unproven_start) in packet.restarts.iter().flat_map(|restarts| &restarts.unproven_starts)
         {

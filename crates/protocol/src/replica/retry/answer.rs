@@ -1,4 +1,4 @@
-//! Answering a replica that retries an attempt.
+//! Answering a replica that asks again about an attempt.
 
 use tessera_map::ClusterVersion;
 use tessera_model::{GenerationId, NodeId};

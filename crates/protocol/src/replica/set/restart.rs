@@ -55,8 +55,9 @@ impl Replicas {
         self.all.values().all(|replica| has_started(replica) || !votes(replica))
     }
 
-    /// This incarnation of the node, and those after it, ran on a disk that was rolled back. `among` is given each range's holders.
-    /// If the incarnation that the disk lacks `was_barred` by a token, the ranges that go by tokens have lost nothing.
+    /// This incarnation of the node, and those after it, ran on a disk that was rolled back. `among` is given each
+    /// range's holders. If the incarnation that the disk lacks `was_barred` by a token, the ranges that go by tokens
+    /// have lost nothing.
     pub fn halt_those_spoilt_since(
         &mut self,
         context: &mut Context,

@@ -19,6 +19,9 @@ def test_the_rules_pass_promtool() -> None:
 def test_every_alert_is_tested_and_explained() -> None:
     assert set(re.findall(r"- alertname: (\w+)", RULES.with_suffix(".test.yml").read_text())) == set(ALERTS)
     assert re.findall(r"^\| (Tessera\w+)", TROUBLESHOOTING, re.MULTILINE) == ALERTS
+    severities = re.findall(r"alert: (\w+).*?severity: (\w+)", RULES.read_text(), re.DOTALL)
+    pages = [alert for alert, severity in severities if severity == "page"]
+    assert re.findall(r"(Tessera\w+) \(page\)", TROUBLESHOOTING) == pages
 
 
 def test_a_node_has_every_metric_that_the_rules_and_the_document_name(secured: Cluster) -> None:

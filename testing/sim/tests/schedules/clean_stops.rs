@@ -1,5 +1,6 @@
 //! The token of a clean stop. 2 is the node that stops, 1 the one that is absent in the end, and 3 the one that misses a write.
 
+use tessera_model::Failure;
 use tessera_protocol::Trust;
 use tessera_protocol::report::Event;
 use tessera_sim::Versions;
@@ -370,8 +371,8 @@ fn the_word_for_reboots_that_the_system_range_needs_also_ends_every_wait_for_a_t
     cluster.finish();
 }
 
-/// Only 1 meets the first starts, which cannot vote. The snapshot then uses the token, and commits without 1.
-fn beside_starts_that_never_voted(starts: usize) -> Script {
+/// Only 1 meets the first starts, which cannot vote. The snapshot has just started, and 1 is cut off.
+fn after_starts_that_never_voted(starts: usize) -> Script {
     let mut cluster = with_a_snapshot(&[1, 2, 3]);
     let apart = cluster.isolate(&[1, 2]);
     for _ in 0..starts {
@@ -384,9 +385,42 @@ fn beside_starts_that_never_voted(starts: usize) -> Script {
     cluster.isolate(&[1]);
     cluster.lift(apart);
     cluster.start(2);
+    cluster
+}
+
+/// The snapshot then uses the token, and commits without 1.
+fn beside_starts_that_never_voted(starts: usize) -> Script {
+    let mut cluster = after_starts_that_never_voted(starts);
     assert!(serves(&mut cluster, 2));
     cluster.commit(2, &["k0"]);
     cluster
+}
+
+/// The range may refuse writes while it recovers an attempt from before, but not for long.
+#[test]
+fn the_disk_that_used_the_token_commits_within_a_second_of_being_ready() {
+    for starts in [1, 2] {
+        let mut cluster = after_starts_that_never_voted(starts);
+        cluster.run_until(|cluster| cluster.report(2).serving);
+        let has_committed = (0..20).any(|_| {
+            let call = cluster.append(2, &["k0"]);
+            cluster.run_for(ms(50));
+            match cluster.reply(call) {
+                Some(Ok(_)) => true,
+                Some(Err(Failure::Overloaded)) => false,
+                other => panic!("{other:?}"),
+            }
+        });
+        assert!(has_committed);
+        let written = cluster.read(2, "k0");
+        assert_eq!(written.matches(',').count(), 2);
+        cluster.lift_all();
+        cluster.run_for(ms(5000));
+        assert!(cluster.count(Event::RollbackFound) > 0);
+        assert_eq!(cluster.count(Event::RangeHalted), 0);
+        assert_eq!(cluster.read(1, "k0"), written);
+        cluster.finish();
+    }
 }
 
 #[test]
@@ -459,6 +493,7 @@ fn a_used_token_spares_no_range_that_a_later_copy_has_written_to() {
     cluster.lift(apart);
     cluster.start(2);
     assert!(serves(&mut cluster, 2));
+    assert_eq!(cluster.count(Event::RangeHalted), 0);
     cluster.lift_all();
     cluster.run_until(|cluster| cluster.count(Event::RangeHalted) > 0);
 }

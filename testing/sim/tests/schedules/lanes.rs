@@ -263,6 +263,7 @@ fn the_replies_to_a_recovery_are_left_for_after_the_join() {
 fn a_branch_goes_by_the_round_that_its_node_has_measured_since_the_first_fork() {
     let mut cluster = Script::with(three_lanes());
     commit_abreast(&mut cluster, 4);
+    assert!(cluster.count(Event::TurnForked) > 0);
     (1..=3).for_each(|machine| cluster.delay(machine, ms(25)));
     (0..80).for_each(|_| commit_abreast(&mut cluster, 4));
     let [delegated, bypassed] =

@@ -55,8 +55,8 @@ pub(crate) struct V8 {
     /// The first epoch of this version.
     pub since: Epoch,
     /// A write within one range is answered only when two replicas have found the same, as one over several always is.
-    /// One wrong replica can then confirm no payment that the others decline. It costs those writes a round trip, and
-    /// nothing measurable at the peak (`journal/two-parts.md`).
+    /// One wrong replica can then confirm no payment that the others decline. It costs those writes a round trip unless
+    /// a forecast seconds them (W4), and nothing measurable at the peak (`journal/two-parts.md`).
     pub verify_all_writes: bool,
     pub archive: Option<Arc<ArchiveSetting>>,
 }

@@ -32,7 +32,7 @@ pub struct Args {
     /// Have a node wait for absent replicas after a reboot. Turn it off only if no disk is ever restored from a snapshot
     #[arg(long, value_name = "BOOL")]
     strict_restarts: Option<bool>,
-    /// Answer a write within one range only when two replicas have found the same, as for a write over several. It costs a round trip
+    /// Answer a write within one range only when two replicas have found the same, as for a write over several. It can cost a round trip
     #[arg(long, value_name = "BOOL")]
     verify_all_writes: Option<bool>,
     #[command(flatten)]

@@ -1040,3 +1040,13 @@ The reader wrote none of them, and judged them by reading alone. Each is at leas
 ## The stale plan of `4f5420b4`
 
 **As strict,** by a reading alone, from someone who did not write it. Only the setup is repeated, and only if no planned object went. The restore must still succeed with the same rows, and must now write a plan after one has gone.
+
+## Tokens, lanes and the shorter manual
+
+The reader wrote none of these changes. The additions are the reader's.
+
+| change | verdict |
+|---|---|
+| The scripts of `d6817fd9` wait five seconds before they write. Their first draft was never committed, and is known only from [its note](clean-stops.md) | **As strict** about halts and lost writes: all fail if a start that lost the token halts ranges, apart from the one that expects a halt. The draft was wrong to rule out a refusal, which promise 7 allows. But the wait was **looser** about progress, since it would hide five seconds of refusals. A new script writes at the instant of readiness, allows only refusals for overload, and demands a commit within a second. Today its first write is refused, and its second commits 50 ms later. The script that expects a halt now also demands that none came before the witness returned |
+| `94b49ddf` drops the accounts from the story of a longer round | **As strict.** Its assertions stay, and `L-stale-timing` fails on the one about bypassed delegates. It now also asserts that a turn has forked before the links slow down |
+| `d2624fda` reads the alerts from another page | **As strict.** The list is compared in the same way, and every metric that the page names is still looked for. The page must now also mark exactly the alerts that page |

@@ -3,13 +3,12 @@
 //! They hold the body and the effect of every attempt that was lately applied, so a record need only say where.
 //! It keeps its memory as it goes round, since the first touch of a fresh page can stop a thread for milliseconds.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use tessera_model::Position;
 
-/// A ring grows by doubling up to this, and then takes all its room at once, so that it never copies much.
-const SMALL_BYTES: usize = 4 << 20;
+/// A ring grows piece by piece, since the allocator has small blocks ready whose pages were touched before.
+const PIECE_BYTES_MAX: usize = 64 << 10;
 /// A ring that is full gives up one part in this many.
 const STEPS: usize = 32;
 
@@ -31,16 +30,21 @@ impl Offset {
 
 #[derive(Default)]
 pub(super) struct Ring {
-    bytes: VecDeque<u8>,
+    /// Each begins at a multiple of the length of a piece, and the first holds the start.
+    pieces: VecDeque<Vec<u8>>,
+    spares: Vec<Vec<u8>>,
+    /// The logarithm of the length of a piece.
+    piece_bits: u32,
     /// Where each begins.
     batches: VecDeque<(Offset, Position)>,
     start: Offset,
+    end: Offset,
     limit: usize,
 }
 
 impl Ring {
     pub fn new(limit: usize) -> Self {
-        Self { limit, ..Self::default() }
+        Self { limit, piece_bits: (limit / STEPS).clamp(1, PIECE_BYTES_MAX).ilog2(), ..Self::default() }
     }
 
     pub fn start(&self) -> Offset {
@@ -48,67 +52,84 @@ impl Ring {
     }
 
     pub fn end(&self) -> Offset {
-        Offset::new(self.start.at + self.bytes.len() as u64)
+        self.end
     }
 
-    pub fn push(&mut self, position: Position, bytes: &[u8]) {
-        let needed = self.bytes.len() + bytes.len();
-        if needed > self.bytes.capacity().max(SMALL_BYTES) {
-            self.bytes.reserve_exact(needed.max(self.room()) - self.bytes.len());
+    pub fn push(&mut self, position: Position, mut bytes: &[u8]) {
+        self.batches.push_back((self.end, position));
+        while !bytes.is_empty() {
+            let (index, used) = self.place_of(self.end);
+            if index == self.pieces.len() {
+                self.pieces
+                    .push_back(self.spares.pop().unwrap_or_else(|| Vec::with_capacity(1 << self.piece_bits)));
+            }
+            let (fitting, rest) = bytes.split_at(bytes.len().min((1 << self.piece_bits) - used));
+            self.pieces[index].extend_from_slice(fitting);
+            (self.end, bytes) = (Offset::new(self.end.at + fitting.len() as u64), rest);
         }
-        self.batches.push_back((self.end(), position));
-        self.bytes.extend(bytes);
     }
 
-    /// The rest of the batch that holds the offset, which must be kept.
-    pub fn from(&self, offset: Offset) -> (Position, Cow<'_, [u8]>) {
-        let next = self.batches.partition_point(|(start, _)| *start <= offset);
-        let end = self.batches.get(next).map_or(self.end(), |(start, _)| *start);
-        let [start, end] = [offset, end].map(|offset| (offset.at - self.start.at) as usize);
-        let (first, second) = self.bytes.as_slices();
-        let bytes = match start.checked_sub(first.len()) {
-            Some(wrapped) => second[wrapped..end - first.len()].into(),
-            None if end <= first.len() => first[start..end].into(),
-            None => [&first[start..], &second[..end - first.len()]].concat().into(),
-        };
-        (self.batches[next - 1].1, bytes)
+    /// The offset must be kept.
+    pub fn batch_of(&self, offset: Offset) -> Position {
+        self.batches[self.batches.partition_point(|(start, _)| *start <= offset) - 1].1
     }
 
-    /// What lies in one piece from the offset on, which takes no search. That may end within a fact.
+    /// Shows `decode` more and more of the bytes from the offset on, until it has enough. The offset must be kept.
+    #[inline]
+    pub fn read<T>(&self, offset: Offset, decode: impl Fn(&[u8]) -> Option<T>) -> T {
+        decode(self.piece_from(offset)).unwrap_or_else(|| {
+            let (mut bytes, mut later) =
+                (self.piece_from(offset).to_vec(), self.pieces.range(self.place_of(offset).0 + 1..));
+            loop {
+                assert!(later.len() > 0, "a fact decodes as it was encoded");
+                later
+                    .by_ref()
+                    .take(1 + (bytes.len() >> self.piece_bits))
+                    .for_each(|piece| bytes.extend(piece));
+                if let Some(found) = decode(&bytes) {
+                    return found;
+                }
+            }
+        })
+    }
+
+    /// What lies in one piece from the offset on. That may end within a fact.
     #[inline]
     pub fn piece_from(&self, offset: Offset) -> &[u8] {
-        let ((first, second), start) = (self.bytes.as_slices(), (offset.at - self.start.at) as usize);
-        match start.checked_sub(first.len()) {
-            Some(wrapped) => second.get(wrapped..).unwrap_or_default(),
-            None => &first[start..],
-        }
+        let (index, within) = self.place_of(offset);
+        &self.pieces[index][within..]
     }
 
     /// If it is over its limit, the offset before which it had better drop its batches.
     pub fn overflow(&self) -> Option<Offset> {
-        let excess = self.bytes.len().checked_sub(self.limit + 1)?;
-        Some(Offset::new(self.start.at + (excess + self.limit / STEPS) as u64))
+        let excess = (self.end.at - self.start.at).checked_sub(self.limit as u64 + 1)?;
+        Some(Offset::new(self.start.at + excess + (self.limit / STEPS) as u64))
     }
 
     /// Drops the batches that end by the offset.
     pub fn drop_before(&mut self, offset: Offset) {
-        let (end, mut start) = (self.end(), self.start);
-        while let next = self.batches.get(1).map_or(end, |(next, _)| *next)
+        let mut start = self.start;
+        while let next = self.batches.get(1).map_or(self.end, |(next, _)| *next)
             && next <= offset
             && self.batches.pop_front().is_some()
         {
             start = next;
         }
-        self.bytes.drain(..(start.at - self.start.at) as usize);
-        self.start = start;
-        if self.bytes.capacity() > 2 * self.room() {
-            self.bytes.shrink_to(self.room());
+        for mut piece in self.pieces.drain(..self.place_of(start).0) {
+            piece.clear();
+            self.spares.push(piece);
         }
+        self.start = start;
+        // It is over its limit by a batch before it is told to drop any.
+        let room = (self.limit + self.limit / 4) >> self.piece_bits;
+        self.spares.truncate(room.saturating_sub(self.pieces.len()));
     }
 
-    /// It is over its limit by a batch before it is told to drop any.
-    fn room(&self) -> usize {
-        self.limit + self.limit / 4
+    /// Its piece, and its place in that.
+    #[inline]
+    fn place_of(&self, offset: Offset) -> (usize, usize) {
+        let index = (offset.at >> self.piece_bits) - (self.start.at >> self.piece_bits);
+        (index as usize, (offset.at & ((1 << self.piece_bits) - 1)) as usize)
     }
 }
 
@@ -124,13 +145,14 @@ mod tests {
             all.extend((0..batch.len()).map(|index| (position, batch[index..].to_vec())));
             ring.overflow().into_iter().for_each(|offset| ring.drop_before(offset));
             ring.push(position, &batch);
-            for offset in ring.start().at..ring.end().at {
-                let (position, bytes) = ring.from(Offset::new(offset));
-                let piece = ring.piece_from(Offset::new(offset));
+            for offset in (ring.start().at..ring.end().at).map(Offset::new) {
+                let expected = &all[offset.at as usize];
+                let bytes = ring.read(offset, |bytes| bytes.get(..expected.1.len()).map(Vec::from));
+                let piece = ring.piece_from(offset);
                 assert!(!piece.is_empty() && (piece.starts_with(&bytes) || bytes.starts_with(piece)));
-                assert_eq!((position, bytes.into_owned()), all[offset as usize]);
+                assert_eq!(&(ring.batch_of(offset), bytes), expected);
             }
-            assert!(ring.bytes.len() < 256 + 3 * 40);
+            assert!(ring.pieces.iter().chain(&ring.spares).map(Vec::capacity).sum::<usize>() < 256 + 3 * 40);
         }
     }
 }

@@ -3,32 +3,44 @@
 //! That saves a round trip and two packets. A forecast only ever seconds the part of the coordinator's own replica,
 //! so no answer is made of one.
 
-use tessera_model::{Instant, NodeId};
+use tessera_model::NodeId;
 
 use crate::context::Context;
 use crate::evaluate::Results;
 use crate::format::attempt::Part;
 use crate::format::message::ToProposer;
 
+#[derive(Default)]
 pub(super) struct Forecast {
-    shares_left: Instant,
-    /// By then this node's replica had sent its notices of all that conflicts.
-    are_rivals_announced: bool,
+    rivals: Rivals,
     heard: Option<(NodeId, Box<(Part, Results)>)>,
 }
 
+/// Whether this node's replica had sent its notices of all that conflicts by the time the share left. It gets its own
+/// notices and the share in the same order as the seconder does, so it can tell that in a later turn too.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Rivals {
+    #[default]
+    Unknown,
+    Announced,
+    /// The share may have been sent again, behind notices that the seconder lacked when it made its forecast.
+    Unknowable,
+}
+
 impl Forecast {
-    pub fn new(context: &Context) -> Self {
-        Self { shares_left: context.now(), are_rivals_announced: false, heard: None }
+    pub fn on_reply(&mut self, context: &Context, from: NodeId, reply: &ToProposer) {
+        match (reply, self.rivals) {
+            (ToProposer::Forecast(found), Rivals::Announced) => self.heard = Some((from, found.clone())),
+            (ToProposer::RivalsAnnounced, Rivals::Unknown) if from == context.me => {
+                self.rivals = Rivals::Announced
+            }
+            _ => {}
+        }
     }
 
-    pub fn on_reply(&mut self, context: &Context, from: NodeId, reply: &ToProposer) {
-        if let ToProposer::Forecast(found) = reply
-            && self.are_rivals_announced
-        {
-            self.heard = Some((from, found.clone()));
-        } else if let ToProposer::RivalsAnnounced = reply {
-            self.are_rivals_announced |= from == context.me && context.now() == self.shares_left;
+    pub fn on_timeout(&mut self) {
+        if self.rivals == Rivals::Unknown {
+            self.rivals = Rivals::Unknowable;
         }
     }
 

@@ -1,5 +1,7 @@
 //! W4: a forecast seconds the coordinator's part only if it is what the seconder will find.
 
+use tessera_sim::LanePlan;
+
 use super::*;
 
 const NEIGHBOUR: &str = "k0/other";
@@ -61,4 +63,64 @@ fn a_seconder_that_cannot_follow_the_coordinator_confirms_no_overdraft() {
         let verdicts = [first, second].map(|call| verdict(&mut cluster, call));
         assert!(verdicts[0] == COMMITTED && verdicts[1] != COMMITTED, "{head_start:?}: {verdicts:?}");
     }
+}
+
+fn funded_with_lanes() -> Script {
+    funded(Script::with(Plan { lanes: LanePlan::Fixed(2), ..unattended_plan(&RANGES) }))
+}
+
+#[test]
+fn a_forecast_counts_although_the_turn_has_forked() {
+    let mut cluster = funded_with_lanes();
+    cluster.discard_messages(|_, message| matches!(message, Message::Evaluated(..)));
+    let before = cluster.count(Event::SecondedByForecast);
+    assert_eq!(pay(&mut cluster, 1, NEIGHBOUR, 6), COMMITTED);
+    assert_eq!(cluster.count(Event::SecondedByForecast), before + 1);
+}
+
+/// The coordinator's replica votes a turn after the share has left, and may have announced the first payment in between.
+#[test]
+fn with_lanes_a_seconder_that_has_missed_an_earlier_payment_confirms_no_overdraft() {
+    for head_start in (1..=8).map(|steps| Duration::from_micros(50 * steps)) {
+        let mut cluster = funded_with_lanes();
+        cluster.plant(1, PAYER, Some("90"));
+        let calls = pay_twice_behind_the_seconders_back(&mut cluster, head_start);
+        let forks = cluster.report(1).counters.get(Event::TurnForked);
+        cluster.run_until(|cluster| cluster.report(1).counters.get(Event::TurnForked) > forks);
+        cluster.pause(1, ms(2));
+        cluster.run_for(AT_ONCE);
+        assert_no_overdraft(&mut cluster, calls);
+    }
+}
+
+/// The coordinator's own vote is so late that it asks again, and by then it has announced the first payment.
+#[test]
+fn a_share_that_is_sent_again_vouches_for_no_forecast() {
+    for head_start in (1..=12).map(|steps| Duration::from_micros(50 * steps)) {
+        let mut cluster = with_a_wrong_balance_on(1);
+        let calls = pay_twice_behind_the_seconders_back(&mut cluster, head_start);
+        let seconder = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
+        cluster.discard_messages(|parcel, message| {
+            parcel.from.0 == 3 && matches!(message, Message::Proposer(_, ToProposer::Vote(_)))
+        });
+        cluster.stall_journal(1, ms(90));
+        cluster.run_for(ms(95));
+        cluster.lift(seconder);
+        cluster.run_for(ms(50));
+        assert_no_overdraft(&mut cluster, calls);
+    }
+}
+
+fn pay_twice_behind_the_seconders_back(cluster: &mut Script, head_start: Duration) -> [usize; 2] {
+    cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (3, 2));
+    let first = begin_to_pay(cluster, 3, NEIGHBOUR, 10);
+    cluster.run_for(head_start);
+    [first, begin_to_pay(cluster, 1, "k0/third", 10)]
+}
+
+#[track_caller]
+fn assert_no_overdraft(cluster: &mut Script, calls: [usize; 2]) {
+    cluster.lift_all();
+    let verdicts = calls.map(|call| verdict(cluster, call));
+    assert!(verdicts.contains(&COMMITTED) && verdicts != [COMMITTED; 2], "{verdicts:?}");
 }

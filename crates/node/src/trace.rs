@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use strum::{EnumCount, IntoEnumIterator};
 use tessera_map::Map;
-use tessera_model::{AttemptId, Instant, Now, Ticket, Timestamp};
+use tessera_model::{AttemptId, Instant, Now, Position, Ticket, Timestamp};
 use tessera_protocol::trace::{HoldUp, Note};
 use tessera_protocol::{Body, Output};
 
@@ -107,10 +107,17 @@ impl<'a> Tracer<'a> {
             self.waited(Wait::Hop, delay);
         }
         input.wait.into_iter().for_each(|wait| self.waited(Wait::Lag, wait));
-        let synced = Syncs::last_of(&input.completions);
-        while let Some(asked) = self.syncs.take_up_to(synced) {
-            self.waited(Wait::Sync, self.lap - asked);
+        self.synced(Syncs::last_of(&input.completions), self.lap);
+    }
+
+    pub fn synced(&mut self, position: Option<Position>, now: Instant) {
+        while let Some(asked) = self.syncs.take_up_to(position) {
+            self.waited(Wait::Sync, now - asked);
         }
+    }
+
+    pub fn ask_for_syncs(&mut self, output: &Output) {
+        self.syncs.ask(&output.journal, self.turn.monotonic);
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: &Body, arrived: Instant) {
@@ -119,7 +126,6 @@ impl<'a> Tracer<'a> {
 
     pub fn end_turn(&mut self, output: &mut Output, map: Option<&Map>) {
         let at = self.turn.monotonic;
-        self.syncs.ask(&output.journal, at);
         for note in output.notes.drain(..) {
             match note {
                 Note::Began(attempt, ticket) => self.timelines.begin(attempt, ticket, at),

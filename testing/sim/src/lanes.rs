@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
 use tessera_model::{Cell, Row};
-use tessera_protocol::disk::{ReadId, ReadWork};
+use tessera_protocol::disk::ReadId;
 use tessera_protocol::report::Event;
 use tessera_protocol::{LaneThreads, Lanes, RowCache};
 
@@ -71,10 +71,10 @@ impl<'a> Cache<'a> {
     }
 
     /// All that it has answered, whichever lane asked first.
-    pub fn into_work(self) -> ReadWork {
+    pub fn into_answered(self) -> Vec<(ReadId, Cell)> {
         let mut cells = self.answered.into_inner().unwrap();
         cells.sort_by_key(|(read, _)| read.0);
-        ReadWork::Load(cells)
+        cells
     }
 }
 

@@ -112,7 +112,12 @@ impl<'a> Purge<'a> {
         let (sender, mut ended) = mpsc::unbounded_channel();
         let begin = move |disk: &Disk| Ok(disk.store.compact(span, move |old| _ = sender.send(old))?);
         self.until("room on its disk, or for another purge", begin).await?;
-        Ok(ended.recv().await.ok_or(NotRunning)??)
+        let old = ended.recv().await.ok_or(NotRunning)?;
+        if let Err(tessera_store::Error::Corrupt(_)) = old {
+            // RocksDB now refuses all work. A checkpoint meets that too, and so has the node repair its store.
+            self.node.call(|node| node.checkpoint_soon()).await?;
+        }
+        Ok(old?)
     }
 
     async fn until_gone(&self, files: Vec<PathBuf>, what: &'static str) -> Result<()> {

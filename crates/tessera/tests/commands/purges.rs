@@ -1,9 +1,11 @@
 //! `tessera purge`, judged by searching the bytes of the nodes' folders for a value that does not compress.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tessera_api::pb::{self, admin_client::AdminClient};
 
 use crate::backups::place::files_under;
 use crate::harness::{Dev, eventually};
@@ -107,4 +109,23 @@ fn a_node_that_is_down_its_backlog_and_a_disk_set_aside_are_named_and_kept() {
     eventually("n3 has caught up", || (dev.run("check").code == Some(0)).then_some(()));
     eventually("the purge is complete", || (dev.run(PURGE).code == Some(0)).then_some(()));
     assert_only_live_rows_are_left(&dev, &marker);
+}
+
+#[tokio::test]
+async fn a_node_whose_purge_meets_a_bad_block_repairs_its_store_unasked() {
+    let dev = Dev::start("--nodes 3 --ranges 1");
+    let marker = write(&dev);
+    dev.run(PURGE).succeeds();
+    let tables = places(&dev, &marker);
+    let table = tables.lines().find(|it| it.contains("/n2/") && it.ends_with(".sst")).unwrap();
+    fs::File::options().write(true).open(table).unwrap().write_all_at(b"damage", 20).unwrap();
+    // Unlike the command, the call compares no rows first, which would find so small a table's damage.
+    let mut admin = AdminClient::new(tessera_client::channel(&dev.text("n2", "addr"), None).unwrap());
+    let request =
+        pb::PurgeRequest { prefix: "user/".into(), rewrite: true, keep_backlog: false, patience_ms: 100_000 };
+    let refusal = admin.purge(request).await.unwrap_err();
+    assert!(refusal.message().contains("the store is damaged"), "{refusal}");
+    dev.wait_for_log("n2", "the damaged files are kept in");
+    eventually("the replicas agree", || (dev.run("check").code == Some(0)).then_some(()));
+    assert_eq!(dev.run("get user/7/name").succeeds(), marker);
 }

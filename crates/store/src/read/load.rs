@@ -4,7 +4,7 @@ use tessera_model::{Cell, READ_BYTES_MAX, Row, VALUE_BYTES_MAX};
 use tessera_protocol::disk::{Completion, ReadId};
 
 use crate::cell::{self, Family};
-use crate::rows::Rows;
+use crate::rows::{Rows, Search};
 use crate::{Error, row_checksum};
 
 /// Loads cells until their values exceed what one transaction may read.
@@ -22,7 +22,7 @@ pub fn load_first(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Completion, E
 
 /// Answers in the order of asking.
 pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option<Row>)>, Error> {
-    let buffers = rows.buffers();
+    let search = Search::begin(rows);
     let mut loaded: Vec<_> = cells.iter().map(|(id, _)| (*id, None)).collect();
     let mut unbuffered = Family::ALL.map(|_| Vec::new());
     for ((_, cell), (_, row)) in cells.iter().zip(&mut loaded) {
@@ -32,7 +32,8 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
             continue;
         }
         let (family, key) = (Family::of(cell), cell::key(cell));
-        match buffers
+        match search
+            .buffers
             .iter()
             .find_map(|buffer| buffer.get(family, &key, |stored| checked(family, &key, stored)))
         {
@@ -41,11 +42,19 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
             None => {}
         }
     }
-    for (family, wanted) in Family::ALL.into_iter().zip(unbuffered).filter(|(_, wanted)| !wanted.is_empty()) {
+    for (family, mut wanted) in
+        Family::ALL.into_iter().zip(unbuffered).filter(|(_, wanted)| !wanted.is_empty())
+    {
         let keys = wanted.iter().map(|(key, _)| key);
         let found = rows.tables.db.batched_multi_get_cf(rows.tables.family(family), keys, false);
-        for ((key, row), stored) in wanted.into_iter().zip(found) {
-            *row = stored?.map(|stored| checked(family, &key, &stored)).transpose()?;
+        let mut records = Vec::with_capacity(wanted.len());
+        for ((key, row), stored) in wanted.iter_mut().zip(&found) {
+            let Some(stored) = stored.as_ref().map_err(Clone::clone)? else { continue };
+            **row = Some(checked(family, key, stored)?);
+            records.push((&key[..], Some(&stored[..])));
+        }
+        if family == Family::Short {
+            search.offer(&records);
         }
     }
     Ok(loaded)

@@ -48,8 +48,8 @@ impl Options {
         fit(&mut resources.store.backlog_bytes, 24);
         fit(&mut resources.journal.spare_bytes_max, 24);
         fit_size(&mut limits.checkpoint_bytes, 96);
-        // Level 0 gathers a dozen buffers, and as much again is set aside for their compaction.
         fit_size(&mut resources.store.write_buffer_bytes, 256);
+        fit(&mut resources.store.level_unit_bytes, 256);
         fit(&mut resources.store.table_bytes, 768);
         fit(&mut resources.journal.segment_bytes_max, 128);
         let journal = &mut resources.journal;

@@ -11,6 +11,9 @@ pub struct Options {
     /// The most rows that are gathered for one drain. While it lasts, about twice this is in memory.
     /// Rows of over 4 KiB, and those of a transaction beyond its first KiB, count four times.
     pub write_buffer_bytes: usize,
+    /// Level 0 gathers up to a dozen times this, and as much again is set aside for its compaction. The more it gathers, the less
+    /// often each row is rewritten (`journal/large-stores.md`). It counts as one to two buffers.
+    pub level_unit_bytes: u64,
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,
     pub backlog_bytes: u64,
@@ -28,6 +31,7 @@ impl Default for Options {
         Self {
             cache_bytes: 2 << 30,
             write_buffer_bytes: 256 << 20,
+            level_unit_bytes: 512 << 20,
             background_threads: 4,
             backlog_bytes: 1 << 30,
             changelog_bytes: 8 << 30,
@@ -44,6 +48,7 @@ impl Options {
         Self {
             cache_bytes: 2 << 20,
             write_buffer_bytes: 2 << 20,
+            level_unit_bytes: 0,
             background_threads: 2,
             backlog_bytes: 8 << 20,
             reserve_bytes: 256 << 20,

@@ -124,7 +124,7 @@ impl<'a> Tracer<'a> {
         self.timelines.open(ticket, request.clone(), arrived, self.turn.monotonic);
     }
 
-    pub fn end_turn(&mut self, output: &mut Output, map: Option<&Map>) {
+    pub fn take_notes(&mut self, output: &mut Output, map: Option<&Map>) {
         let at = self.turn.monotonic;
         for note in output.notes.drain(..) {
             match note {

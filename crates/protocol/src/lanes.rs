@@ -15,9 +15,11 @@ use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use tessera_map::Map;
 use tessera_model::{Cell, Row};
 
 pub(crate) use self::inputs::{Input, Packets};
+use crate::Output;
 use crate::disk::ReadId;
 
 #[derive(Clone, Debug)]
@@ -42,6 +44,17 @@ pub trait RowCache: Sync {
     /// Takes out the cells that it can answer without a wait, as [`ReadWork::Load`](crate::disk::ReadWork::Load) would.
     fn load_now(&self, cells: &mut Vec<(ReadId, Cell)>) -> Vec<(ReadId, Option<Row>)>;
 }
+
+/// What a node is lent for a turn's fork.
+#[derive(Default)]
+pub struct ForkAids<'a> {
+    /// The lanes ask it before they ask the disk.
+    pub cache: Option<&'a dyn RowCache>,
+    /// It is called once the coordinator has done its work, and may take replies and notes while the lanes go on.
+    pub answer: Option<&'a mut Answerer<'a>>,
+}
+
+pub type Answerer<'a> = dyn FnMut(&Map, &mut Output) + 'a;
 
 impl Lanes {
     pub const MAX: usize = 8;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tessera_model::NodeId;
 
 use super::Member;
-use crate::RowCache;
+use crate::ForkAids;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::format::attempt::ShareId;
@@ -116,7 +116,7 @@ impl Member {
         self.replicas.take_queued(&mut self.context);
     }
 
-    pub(super) fn take_turns_input(&mut self, cache: Option<&dyn RowCache>) {
+    pub(super) fn take_turns_input(&mut self, aids: &mut ForkAids) {
         if self.has_forked() || !self.has_queued() {
             return;
         }
@@ -127,11 +127,14 @@ impl Member {
         let Self { context, coordinator, replies, replicas, recoveries, comparer, .. } = self;
         let concerns_others = |id: ShareId| recoveries.contains_key(&id.attempt) || comparer.is_asking(id);
         let mut left = Vec::new();
-        replicas.take_queued_in_lanes(context, cache, &mut |branch| {
+        replicas.take_queued_in_lanes(context, aids.cache, &mut |branch| {
             coordinator.begin_groups(branch, None);
             left = replies.give_to(coordinator, branch, concerns_others);
             for call in branch.agenda.take_due_calls(branch.now()) {
                 coordinator.on_timer(branch, None, call);
+            }
+            if let Some(answer) = &mut aids.answer {
+                answer(&branch.map, &mut branch.output);
             }
         });
         coordinator.group_gathered(context, replicas);

@@ -28,6 +28,9 @@ pub fn threads() -> usize {
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     let target =
         Target { addresses: common.addr.clone(), tls: certificate::tls().cloned(), cluster: common.cluster };
+    // Its own stalls would count as the cluster's.
+    #[cfg(target_os = "linux")]
+    crate::allocator::keep_reserve(crate::serve::memory::limit_bytes())?;
     let report = match command {
         Command::Transfer(args) => transfer::run(target, args).await,
         Command::Read(args) => read::run(target, args).await,

@@ -16,6 +16,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::mi_collect;
 
+/// With this much, memory is left over when all of a node's budgets are used up.
+const AMPLE_BYTES: u64 = 7 << 30;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// mimalloc fills each aligned piece of this size from its start, with blocks of one kind.
 const CHUNK_BYTES: usize = 32 << 20;
@@ -40,8 +42,11 @@ unsafe extern "C" {
     safe fn mi_option_set(option: c_int, value: c_long);
 }
 
-/// It takes up to 192 MiB.
-pub fn keep_reserve() -> io::Result<()> {
+/// It takes up to 192 MiB, so a process with a low limit on its memory does without.
+pub fn keep_reserve(limit_bytes: Option<u64>) -> io::Result<()> {
+    if limit_bytes.is_some_and(|bytes| bytes < AMPLE_BYTES) {
+        return Ok(());
+    }
     // To give back a part of a huge page is to break it up for good.
     mi_option_set(MINIMAL_PURGE_SIZE, (HUGE_PAGE_BYTES >> 10) as c_long);
     thread::Builder::new().name("reserve".into()).spawn(follow_the_load).map(drop)

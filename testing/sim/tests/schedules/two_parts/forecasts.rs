@@ -87,7 +87,10 @@ fn with_lanes_a_seconder_that_has_missed_an_earlier_payment_confirms_no_overdraf
         let calls = pay_twice_behind_the_seconders_back(&mut cluster, head_start);
         let forks = cluster.report(1).counters.get(Event::TurnForked);
         cluster.run_until(|cluster| cluster.report(1).counters.get(Event::TurnForked) > forks);
-        cluster.pause(1, ms(2));
+        let seconder = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
+        cluster.pause(1, Duration::from_micros(300));
+        cluster.run_for(Duration::from_micros(400));
+        cluster.lift(seconder);
         cluster.run_for(AT_ONCE);
         assert_no_overdraft(&mut cluster, calls);
     }
@@ -103,8 +106,14 @@ fn a_share_that_is_sent_again_vouches_for_no_forecast() {
         cluster.discard_messages(|parcel, message| {
             parcel.from.0 == 3 && matches!(message, Message::Proposer(_, ToProposer::Vote(_)))
         });
+        // That is half a sync.
+        cluster.run_for(Duration::from_micros(100));
         cluster.stall_journal(1, ms(90));
-        cluster.run_for(ms(95));
+        // Any lost packet has the share sent again at the first timeout.
+        let loss = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (3, 1));
+        cluster.run_for(ms(5));
+        cluster.lift(loss);
+        cluster.run_for(ms(90));
         cluster.lift(seconder);
         cluster.run_for(ms(50));
         assert_no_overdraft(&mut cluster, calls);

@@ -155,7 +155,8 @@ impl Context {
             self.outboxes.loop_back(message);
         }
         if !held.is_empty() {
-            self.send_all_when_synced(&held);
+            self.send_all_when_synced(held);
+            held.clear();
         }
         self.reads.join(reads);
         self.agenda.join(agenda);

@@ -64,8 +64,14 @@ impl Journal {
         self.branch = None;
     }
 
-    /// Empties a branch that began when the journal ended at `fork`. Returns the messages that wait for all this.
-    pub fn join(&mut self, now: Instant, fork: Offset, lane: usize, branch: &mut Self) -> Held {
+    /// Empties a branch that began when the journal ended at `fork`, but for the messages that wait for all this.
+    pub fn join<'a>(
+        &mut self,
+        now: Instant,
+        fork: Offset,
+        lane: usize,
+        branch: &'a mut Self,
+    ) -> &'a mut Held {
         if !branch.entries.is_empty() {
             self.joints.push_back(Joint { fork: fork.at, lane, start: self.end().at });
             self.open_for_a_sync(now);
@@ -87,8 +93,7 @@ impl Journal {
         if std::mem::take(&mut branch.urgent) {
             self.hurry();
         }
-        let next = branch.open.held.successor();
-        std::mem::replace(&mut branch.open.held, next)
+        &mut branch.open.held
     }
 
     /// Where the fact lies, among all the bytes that have been journaled.

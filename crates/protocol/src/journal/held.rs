@@ -34,6 +34,12 @@ impl Held {
         self.recipients.is_empty()
     }
 
+    pub fn clear(&mut self) {
+        self.recipients.clear();
+        self.recipients.shrink_to(EXPECTED_MAX);
+        self.messages.clear();
+    }
+
     pub fn extend(&mut self, later: &Self) {
         self.recipients.extend_from_slice(&later.recipients);
         self.messages.extend(&later.messages);

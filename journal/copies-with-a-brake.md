@@ -69,7 +69,7 @@ replay. A replica that is silent until the backlog has run out still takes a cop
 
 ## A full-size move: met
 
-Four servers with 4 cores, 16 GiB and 24 GiB of free disk each, and a generator, on the network of [scale.md](../docs/scale.md). There were two runs.
+Four servers with 4 cores, 16 GiB and 24 GiB of free disk each, and a generator, on the network of [scale.md](scale-of-earlier-builds.md). There were two runs.
 The commands and the first table are of 7e6726e.
 
     tessera serve ... --write-buffer 64MiB                     # on n0, n1, n2 and n3, with n2 and n3 in one zone

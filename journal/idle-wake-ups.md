@@ -30,7 +30,7 @@ With the whole patch, one of 3,000 seeds also ended with a wrong outcome row on 
 
 ## On 32 quiet cores
 
-`52815b39` took turns with a build that had [forecasts](forecasts.md) and that patch. Data was on the machine's one disk, and every audit was clean. Each cell has all three runs. [The commands](../docs/scale.md#packets-and-large-clusters) are in the manual.
+`52815b39` took turns with a build that had [forecasts](forecasts.md) and that patch. Data was on the machine's one disk, and every audit was clean. Each cell has all three runs. [The commands](scale-of-earlier-builds.md#packets-and-large-clusters) are in the manual.
 
 | | | before | after |
 |---|---|---|---|

@@ -15,7 +15,7 @@ Thirty servers are the smallest cluster that can answer the first, since that is
 Thirty virtual machines of four cores served, in three zones, and three of eight cores made the load. There were 600 ranges and a move a second, and a fifth of the transfers crossed ranges.
 Traffic went through tunnels on the servers' own cores, which took about 0.8 of a core on each. A bare TCP round trip under load had a median of 3 to 8 ms, and a p99 of 12 to 28.
 The hosts kept back 2 to 5% of the median server, and up to 39% of the unluckiest. **The runs below are single ones of 8 to 14 s, and were not audited.** They were for finding the limit.
-[The scale page](../docs/scale.md) has the audited ones. Times are in milliseconds, and *turns* is the share of time that the median and the busiest protocol thread spent in turns.
+[The scale page](scale-of-earlier-builds.md) has the audited ones. Times are in milliseconds, and *turns* is the share of time that the median and the busiest protocol thread spent in turns.
 
 ## The first run collapsed, with threads to spare
 

@@ -80,17 +80,22 @@ def machines(folder, runs):
     draw(folder / "faults.svg", [both, *(worst(name, run) for name, run in stories.items())])
 
 
-def draw_all(folder):
-    read = lambda path: json.loads(path.read_text())
-    draw(folder / "growth.svg", list(growth(map(read, folder.glob("size-*.json")))))
-    machines(folder, read(folder / "machines.json"))
-
-    timeline = read(folder / "epochs.json")["timeline"]
-    heaps = {kind: [(point["epoch"], point[kind]) for point in timeline] for kind in ("mean", "max")}
+def epochs(folder, run):
+    heaps = {kind: [(point["epoch"], point[kind]) for point in run["timeline"]] for kind in ("mean", "max")}
     draw(folder / "epochs.svg", [panel("A node's private memory, MiB", "epoch", heaps)])
 
-    timeline = read(folder / "autopilot.json")["timeline"]
-    line = lambda name, unit=1: [(point["second"], point[name] / unit) for point in timeline]
+
+def autopilot(folder, run):
+    line = lambda name, unit=1: [(point["second"], point[name] / unit) for point in run["timeline"]]
     held = {"emptiest": line("least_kib", 1024), "fullest": line("most_kib", 1024)}
     moves = {"retired": line("moves")}
     draw(folder / "autopilot.svg", [panel("MiB on a node", "seconds", held), panel("Moves", "seconds", moves)])
+
+
+def draw_all(folder):
+    read = lambda path: json.loads(path.read_text())
+    if sizes := list(folder.glob("size-*.json")):
+        draw(folder / "growth.svg", list(growth(map(read, sizes))))
+    for name, plot in {"machines": machines, "epochs": epochs, "autopilot": autopilot}.items():
+        if (path := folder / f"{name}.json").exists():
+            plot(folder, read(path))

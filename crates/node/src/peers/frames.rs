@@ -28,7 +28,11 @@ impl Frames {
     }
 
     pub fn are_written(&self) -> bool {
-        self.bytes.position() == self.bytes.get_ref().len() as u64
+        self.unwritten_bytes() == 0
+    }
+
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.bytes.get_ref().len() as u64 - self.bytes.position()
     }
 
     /// Lets go of the old ones. All must have been written, or given up.

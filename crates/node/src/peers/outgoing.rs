@@ -17,7 +17,7 @@ use super::outbox::Link;
 use super::socket::Socket;
 use super::stall::Path;
 use super::wire::{self, Newest, Stream};
-use super::{Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared};
+use super::{Break, DISMISSAL, IDLE_MAX, PATIENCE, Recipient, Shared, is_receipt_due};
 use crate::Meter;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
@@ -41,7 +41,7 @@ pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared
                     }
                     pump(
                         stream,
-                        path.bypass(shared.first_beat),
+                        || path.watch(shared.first_beat),
                         newest,
                         signer.as_ref(),
                         &link,
@@ -107,9 +107,9 @@ async fn dial<R: Recipient>(
 
 /// Writes messages as they come. Returns `Ok` when no packet has come for a long time. Other messages do not count,
 /// since a node that they reach by mistake cannot tell, and the name would never be looked up again.
-pub async fn pump<R: Recipient>(
+pub async fn pump<R: Recipient, W: Future<Output = Result<(), Break>>>(
     stream: impl Stream,
-    bypass: impl Future<Output = TcpStream>,
+    watch: impl Fn() -> W,
     newest: Newest,
     signer: Option<&Signer>,
     link: &Link<R::Message>,
@@ -121,7 +121,8 @@ pub async fn pump<R: Recipient>(
     let mut writing = !frames.are_written();
     let mut receipts = [0; 16];
     let (mut owed_receipt, mut last_packet) = (false, Instant::now());
-    let (mut timer, mut bypass) = (pin!(sleep(IDLE_MAX)), pin!(bypass));
+    let (mut timer, mut acknowledgement) = (pin!(sleep(IDLE_MAX)), pin!(watch()));
+    let (mut taken_bytes, mut is_watched) = (frames.unwritten_bytes(), false);
     loop {
         if !writing {
             frames.trim();
@@ -129,12 +130,14 @@ pub async fn pump<R: Recipient>(
                 last_packet = Instant::now();
             }
             writing = !frames.are_written();
+            taken_bytes += frames.unwritten_bytes();
         }
         // After the messages were taken, so that the map is as new as any that they tell of.
         shared.gate.check_addressee(signer)?;
         crate::vmclock::end_if_restored();
         newest.check(shared.gate.version())?;
-        if writing && !owed_receipt {
+        is_watched |= writing;
+        if !owed_receipt && is_receipt_due(taken_bytes - frames.unwritten_bytes()..taken_bytes, newest) {
             owed_receipt = true;
             timer.as_mut().reset(shared.beat_after(PATIENCE));
         }
@@ -153,7 +156,11 @@ pub async fn pump<R: Recipient>(
                 owed_receipt = false;
                 timer.as_mut().reset(shared.beat_after(IDLE_MAX));
             }
-            () = &mut timer => return if owed_receipt { Err(Break::Silent) } else { Ok(()) },
+            () = &mut timer => match IDLE_MAX.checked_sub(last_packet.elapsed()) {
+                _ if owed_receipt => return Err(Break::Silent),
+                None | Some(Duration::ZERO) => return Ok(()),
+                Some(left) => timer.as_mut().reset(shared.beat_after(left)),
+            },
             written = async { writer.write_all_buf(&mut frames.bytes).await?; writer.flush().await }, if writing => {
                 written?;
                 writing = false;
@@ -163,7 +170,11 @@ pub async fn pump<R: Recipient>(
                     return Ok(());
                 }
             }
-            stream = &mut bypass, if owed_receipt => return Err(Break::Bypassed(stream)),
+            acknowledged = &mut acknowledgement, if is_watched => {
+                acknowledged?;
+                acknowledgement.set(watch());
+                is_watched = false;
+            }
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -38,7 +38,11 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.here()?.poll_read(context, buffer)
+        let stream = self.here()?;
+        ready!(stream.poll_read_ready(context))?;
+        // Where data flows one way, Linux would acknowledge each read with a segment of its own. It forgets this setting.
+        stream.set_quickack(false)?;
+        stream.poll_read(context, buffer)
     }
 }
 

@@ -12,11 +12,13 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use tokio::net::TcpStream;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{Break, PATIENCE, beat_after};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Twice as long as Linux may put off an acknowledgement.
-const STALL_MIN: Duration = Duration::from_millis(80);
+/// Linux may put off an acknowledgement for this long.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 const DIAL_PAUSE_MIN: Duration = Duration::from_millis(20);
 /// Beyond that, the pause is this part of the stall so far, so that a dead machine costs few dials.
 const DIAL_PAUSE_PARTS: u32 = 8;
@@ -25,45 +27,51 @@ pub struct Path {
     socket: RawFd,
     peer: SocketAddr,
     /// Of the handshake, which no acknowledgement that was put off has lengthened.
-    round_trip: Duration,
+    first_round_trip: Duration,
 }
 
 impl Path {
     /// The stream must be new, and stay open for as long as this is used.
     pub fn of(stream: &TcpStream) -> io::Result<Self> {
         let socket = stream.as_raw_fd();
-        let round_trip = Duration::from_micros(tcp_info(socket)?.tcpi_rtt.into());
-        Ok(Self { socket, peer: stream.peer_addr()?, round_trip })
+        let first_round_trip = Duration::from_micros(tcp_info(socket)?.tcpi_rtt.into());
+        Ok(Self { socket, peer: stream.peer_addr()?, first_round_trip })
     }
 
-    /// A new connection that has got through while this one is stalled. All paths look on a common beat, from `first_beat` on.
-    pub async fn bypass(self, first_beat: Instant) -> TcpStream {
-        let mut beat = interval_at(first_beat, LOOK_EVERY);
-        beat.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    /// Ends well once all that was written is acknowledged. All paths look on a common beat, from `first_beat` on.
+    pub async fn watch(&self, first_beat: Instant) -> Result<(), Break> {
         let mut since = None;
         loop {
-            beat.tick().await;
-            let now = Instant::now();
-            since = since.into_iter().chain([now]).find(|&since| self.is_unanswered_for(now - since));
-            while let Some(stall) = since.map(|since| since.elapsed())
-                && stall >= STALL_MIN + self.round_trip * 2
-                && self.is_unanswered_for(stall)
+            sleep_until(beat_after(first_beat, LOOK_EVERY, Duration::from_millis(1))).await;
+            let (now, mut info) = (Instant::now(), tcp_info(self.socket)?);
+            if info.tcpi_unacked == 0 {
+                return Ok(());
+            }
+            since.take_if(|since| !is_unanswered_for(&info, now - *since));
+            let since = *since.get_or_insert(now);
+            // A crowded machine answers ever later, and dials would only crowd it more.
+            let lately = Duration::from_micros(info.tcpi_rtt.into()).saturating_sub(ACKNOWLEDGEMENT_DELAY);
+            let round_trip = self.first_round_trip.max(lately);
+            while let stall = since.elapsed()
+                && stall >= (ACKNOWLEDGEMENT_DELAY + round_trip) * 2
+                && is_unanswered_for(&info, stall)
             {
-                let next =
-                    Instant::now() + DIAL_PAUSE_MIN.max(stall / DIAL_PAUSE_PARTS) + self.round_trip * 2;
+                if stall >= PATIENCE {
+                    return Err(Break::Silent);
+                }
+                let next = Instant::now() + DIAL_PAUSE_MIN.max(stall / DIAL_PAUSE_PARTS) + round_trip * 2;
                 match timeout_at(next, TcpStream::connect(self.peer)).await {
-                    Ok(Ok(stream)) => return stream,
+                    Ok(Ok(stream)) => return Err(Break::Bypassed(stream)),
                     _ => sleep_until(next).await,
                 }
+                info = tcp_info(self.socket)?;
             }
         }
     }
+}
 
-    fn is_unanswered_for(&self, time: Duration) -> bool {
-        tcp_info(self.socket).is_ok_and(|info| {
-            info.tcpi_unacked > 0 && u128::from(info.tcpi_last_ack_recv) >= time.as_millis()
-        })
-    }
+fn is_unanswered_for(info: &libc::tcp_info, time: Duration) -> bool {
+    info.tcpi_unacked > 0 && u128::from(info.tcpi_last_ack_recv) >= time.as_millis()
 }
 
 fn tcp_info(socket: RawFd) -> io::Result<libc::tcp_info> {

@@ -156,8 +156,7 @@ fn a_connection_whose_packets_are_dropped_is_bypassed_before_its_peer_counts_as_
     };
     sender.send(&address, "before");
     let stalled = accept_until("before");
-    let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
-    socket2::SockRef::from(&stalled).attach_filter(&[drop_all]).unwrap();
+    drop_all_packets(&stalled);
     let _open = std::thread::scope(|scope| {
         let bypass = scope.spawn(|| accept_until("during"));
         while !bypass.is_finished() {
@@ -363,7 +362,7 @@ async fn a_new_connection_repeats_only_the_last_moment_of_the_one_before() {
                 bytes
             };
             tokio::join!(
-                outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut frames, &shared),
+                outgoing::pump(near, pending, wire::Newest::OURS, None, &link, &mut frames, &shared),
                 reading
             )
             .1
@@ -383,8 +382,7 @@ async fn a_frozen_peer_is_given_up_whether_or_not_writes_block() {
         let (near, _frozen) = duplex(1000);
         let start = Instant::now();
         assert!(matches!(
-            outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut Frames::new(), &shared)
-                .await,
+            outgoing::pump(near, pending, wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await,
             Err(Break::Silent)
         ));
         assert!(start.elapsed() < 2 * PATIENCE);
@@ -398,12 +396,82 @@ async fn receipts_keep_a_connection_until_it_is_idle() {
     let (mut near, far) = duplex(1000);
     let sending = async {
         wire::greet(&mut near, None, ClusterVersion::OLDEST).await?;
-        outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await
+        outgoing::pump(near, pending, wire::Newest::OURS, None, &link, &mut Frames::new(), &shared).await
     };
     let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
     let (sent, received) = tokio::join!(sending, shared.meters.peer_budget().clone().run(receiving));
     let received = received.unwrap();
     assert!(matches!((sent, received), (Ok(()), Break::Closed)));
+}
+
+/// How many receipts come for 100 frames of 100 bytes, one a second.
+async fn receipts_for(greeting: &[u8]) -> usize {
+    let (shared, (mut near, far)) = (shared(0), duplex(1000));
+    let sending = async {
+        near.write_all(greeting).await.unwrap();
+        for _ in 0..100 {
+            near.write_all(&frame(&"x".repeat(87))).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        near.shutdown().await.unwrap();
+        near.read_to_end(&mut vec![]).await.unwrap() - greeting.len()
+    };
+    let receiving = async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
+    tokio::join!(sending, shared.meters.peer_budget().clone().run(receiving)).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_build_of_version_7_gets_a_receipt_for_every_frame() {
+    assert_eq!(receipts_for(&greeting(PROTOCOL)).await, 3);
+    assert_eq!(receipts_for(&[&greeting(PROTOCOL)[..12], &[0; 9]].concat()).await, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_ends_agree_on_the_receipts_that_are_due() {
+    for (bytes, pause_ms) in [(0, 20_000), (300, 4000), (4078, 4000), (1000, 170), (9000, 3600)] {
+        let (shared, mut frames, (mut near, far)) = (shared(1 << 20), Frames::new(), duplex(1000));
+        let me = Candidate { profile: profile("me", "here"), token: 1 };
+        shared.gate.set_map(Some(&Map::found(ClusterId(1), Default::default(), vec![me], vec![])));
+        let packet = "0".repeat(bytes) + "1/1";
+        let link = push(&shared.outbox, packet.clone(), 1).unwrap();
+        let talking = async {
+            for _ in 0..50 {
+                tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+                push(&shared.outbox, packet.clone(), 1);
+            }
+        };
+        let sending = async {
+            wire::greet(&mut near, None, ClusterVersion::OLDEST).await?;
+            outgoing::pump(near, pending, wire::Newest::OURS, None, &link, &mut frames, &shared).await
+        };
+        let receiving =
+            async |account| incoming::receive(far, None, Holder::Strangers, &account, &shared).await;
+        tokio::select! {
+            () = talking => {}
+            end = sending => panic!("{bytes}: {end:?}"),
+            end = shared.meters.peer_budget().clone().run(receiving) => panic!("{bytes}: {end:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_dead_path_is_reported_although_no_receipt_is_due() {
+    let (sender, listener) = (End::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap().to_string().into();
+    sender.send(&address, "before");
+    let mut stream = listener.accept().unwrap().0;
+    drop(listener);
+    stream.write_all(&greeting(PROTOCOL)).unwrap();
+    stream.read_exact(&mut [greeting(PROTOCOL), frame(&"before")].concat()).unwrap();
+    stream.write_all(&[RECEIPT]).unwrap();
+    drop_all_packets(&stream);
+    sender.send(&address, "during");
+    assert_eq!(sender.heard.recv_timeout(IDLE_MAX), Ok(Heard::Unreachable));
+}
+
+fn drop_all_packets(stream: &TcpStream) {
+    let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+    socket2::SockRef::from(stream).attach_filter(&[drop_all]).unwrap();
 }
 
 /// No receiver can tell whether an application, or the answer to one, was meant for it.
@@ -422,7 +490,7 @@ async fn only_packets_keep_a_connection_for_good() {
         };
         tokio::select! {
             () = talking => assert!(is_kept, "{message}"),
-            end = outgoing::pump(near, pending(), wire::Newest::OURS, None, &link, &mut frames, &shared) => {
+            end = outgoing::pump(near, pending, wire::Newest::OURS, None, &link, &mut frames, &shared) => {
                 assert!(!is_kept && end.is_ok() && !shared.outbox.is_empty(&link), "{message}: {end:?}")
             }
         }

@@ -44,7 +44,7 @@ mod tests {
             rounds.repeat(250).into_iter().for_each(|took| gauge.note(ms(took), Instant(0), &mut timing));
             timing.round.as_millis()
         });
-        assert_eq!(means, [3, 19, 39]);
+        assert_eq!(means, [3, 19, 159]);
         gauge.lapse(Instant(0) + ms(2000), &mut timing);
         assert_eq!(timing.round, Duration::ZERO);
     }

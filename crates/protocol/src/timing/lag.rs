@@ -32,7 +32,7 @@ impl Timing {
 
     /// No more is counted as a usual round.
     pub(crate) fn credible_round(&self) -> Duration {
-        self.quiet
+        self.quiet * 4
     }
 
     /// A peer's lag explains nothing once its last packet is this old.

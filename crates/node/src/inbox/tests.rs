@@ -118,3 +118,16 @@ async fn a_turn_with_lanes_takes_more() {
     }
     assert_eq!([(); 2].map(|()| inbox.take(Capacity::ENDLESS).more), [true, false]);
 }
+
+#[test]
+fn syncs_are_taken_in_order_during_a_turn_and_all_else_is_left_for_the_next() {
+    let inbox = Inbox::new(&Limits::default());
+    inbox.open();
+    inbox.complete([
+        Completion::Synced(Position(2)),
+        Completion::Stored(Position(1)),
+        Completion::Synced(Position(3)),
+    ]);
+    assert!(std::iter::from_fn(|| inbox.take_sync()).eq([2, 3].map(Position)));
+    assert!(matches!(inbox.take(Capacity::ENDLESS).completions[..], [Completion::Stored(Position(1))]));
+}

@@ -19,10 +19,10 @@ use super::mi_collect;
 /// With this much, memory is left over when all of a node's budgets are used up.
 const AMPLE_BYTES: u64 = 7 << 30;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// mimalloc fills each aligned piece of this size from its start, with blocks of one kind.
+/// mimalloc divides its memory into chunks, and fills each from its start with blocks of one kind.
 const CHUNK_BYTES: usize = 32 << 20;
 /// A block of each kind. The last takes the next two chunks that are wholly free.
-const PROBE_BYTES: [usize; 5] = [8 << 10, 64 << 10, 256 << 10, 1 << 20, CHUNK_BYTES * 3 / 2];
+const PROBE_BYTES: [usize; 5] = [8 << 10, 64 << 10, 256 << 10, 1 << 20, CHUNK_BYTES + HUGE_PAGE_BYTES];
 
 /// A process that uses less of a core needs fresh pages too seldom for that to show.
 const BUSY_SHARE: f64 = 0.25;
@@ -42,7 +42,7 @@ unsafe extern "C" {
     safe fn mi_option_set(option: c_int, value: c_long);
 }
 
-/// It takes up to 192 MiB, so a process with a low limit on its memory does without.
+/// It takes about 200 MiB, so a process with a low limit on its memory does without.
 pub fn keep_reserve(limit_bytes: Option<u64>) -> io::Result<()> {
     if limit_bytes.is_some_and(|bytes| bytes < AMPLE_BYTES) {
         return Ok(());
@@ -81,7 +81,7 @@ fn is_busy_during(pause: Duration) -> bool {
     used() >= before + pause.mul_f64(BUSY_SHARE)
 }
 
-/// The pages of the next block of this size, and the rest of its last chunk. The block is not kept, since other threads
+/// The pages of the next block of this size, and as many more as a chunk has. The block is not kept, since other threads
 /// would then be given fresh pages beyond it.
 fn next_pages(bytes: usize) -> Range<usize> {
     let layout = Layout::array::<u8>(bytes).expect("a probe is small");
@@ -94,7 +94,8 @@ fn next_pages(bytes: usize) -> Range<usize> {
     unsafe { MiMalloc.dealloc(block, layout) };
     // Otherwise this thread would keep the emptied memory, and find the same next time.
     mi_collect(false);
-    block.addr() - block.addr() % HUGE_PAGE_BYTES..(block.addr() + bytes).next_multiple_of(CHUNK_BYTES)
+    block.addr() - block.addr() % HUGE_PAGE_BYTES
+        ..(block.addr() + bytes + CHUNK_BYTES).next_multiple_of(HUGE_PAGE_BYTES)
 }
 
 /// A call keeps other threads from mapping memory, so each is for one page.
@@ -107,7 +108,35 @@ fn touch(pages: Range<usize>) {
 
 #[cfg(test)]
 mod tests {
+    use std::env;
+    use std::hint::black_box;
+    use std::process::Command;
+
     use super::*;
+
+    fn page_faults() -> usize {
+        let figures = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        figures.rsplit_once(") ").unwrap().1.split(' ').nth(7).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn the_next_blocks_of_each_kind_need_no_fresh_pages() {
+        // Other tests would take the pages, or give them back.
+        if !env::args().any(|argument| argument == "--exact") {
+            let mut alone = Command::new(env::current_exe().unwrap());
+            let output = alone.args(["--exact", thread::current().name().unwrap()]).output().unwrap();
+            return assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+        }
+        let _kept = PROBE_BYTES.map(|bytes| {
+            PROBE_BYTES.into_iter().map(next_pages).for_each(touch);
+            let before = page_faults();
+            let blocks =
+                black_box(Vec::from_iter((0..CHUNK_BYTES.div_ceil(bytes)).map(|_| vec![1_u8; bytes])));
+            let faults = page_faults() - before;
+            assert!(faults < CHUNK_BYTES / HUGE_PAGE_BYTES / 2, "{faults} for blocks of {bytes} bytes");
+            blocks
+        });
+    }
 
     #[test]
     fn the_options_have_the_numbers_that_they_had() {

@@ -82,7 +82,7 @@ impl<'a> Ledger<'a> {
         if is_first { Err(Obstacle::FollowsData(self[to].member.profile.name.clone())) } else { Ok(()) }
     }
 
-    /// The move that takes the range off the node.
+    /// The move that takes the range off the node. If the target has a lost disk in the range too, that one goes first.
     pub fn replacement(
         &self,
         range: &'a Range,
@@ -103,6 +103,7 @@ impl<'a> Ledger<'a> {
             }
             _ => Some(self.target(range, from, reason)?),
         };
+        let from = to.and_then(|to| self.map.seat_of(to, &replicas)).or(from);
         Ok(Prospect { range, from, to, reason })
     }
 

@@ -19,6 +19,10 @@ impl Ledger<'_> {
         let others = replace(&replicas, from, None);
         let mut targets: Vec<_> =
             self.accounts.iter().filter(|a| a.takes_ranges() && !replicas.contains(&a.id())).collect();
+        // One whose lost disk still has a seat can take only that, which `replacement` sees to.
+        if reason != Reason::LostDisk && others.iter().any(|&node| !self.map.is_present(node)) {
+            targets.retain(|account| self.map.seat_of(account.id(), &others).is_none());
+        }
         if targets.is_empty() {
             return Err(Obstacle::NoTarget);
         }

@@ -1,5 +1,7 @@
 //! Changes of every kind, sensible or not, and what must hold of the map after each.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use tessera_map::{Change, Generation, Map, Reason, Refusal, SettingsChange, Side};
 use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
@@ -71,6 +73,8 @@ fn check_generations(map: &Map) {
         }
         for set in range.generations().flat_map(|open| &open.sets) {
             assert!(set.len() >= 3 && set.is_sorted_by(|a, b| a < b), "{range:?}");
+            let names = BTreeSet::from_iter(set.iter().map(|&node| &map.member(node).unwrap().profile.name));
+            assert_eq!(names.len(), set.len(), "a node has two seats in {range:?}");
         }
         assert!(range.holders().iter().all(|&node| map.member(node).is_some()));
     }

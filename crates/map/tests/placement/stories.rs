@@ -163,6 +163,34 @@ fn a_lost_disk_whose_node_stays_away_is_refilled_elsewhere_even_in_a_crowded_zon
 }
 
 #[test]
+fn a_node_gets_no_seat_beside_that_of_its_lost_disk() {
+    let mut cluster = Cluster::found(3, 1, 1, 3);
+    let (range, to) = (cluster.map.range_of(&key(0)).id, Some(cluster.wipe(FIRST)));
+    let move_from = |from| Change::Move { range, from, to, reason: Reason::Operator };
+    for from in [Some(NodeId(2)), None] {
+        let (_, results) = cluster.map.draft([&move_from(from)]);
+        assert_eq!(results, [Err(Refusal::AlreadyAReplica(range, "n1".into()))]);
+    }
+    let spare = cluster.join(0);
+    let plan = drain_plan(&cluster.map, NodeId(2)).unwrap();
+    assert!(plan.iter().all(|&(_, to)| to == Some(spare)), "{plan:?}");
+    cluster.make(move_from(Some(FIRST)));
+}
+
+/// The node of the first lost disk stays away, and the only free node is the one that has lost the second.
+#[test]
+fn of_two_lost_disks_a_node_refills_its_own() {
+    let mut cluster = Cluster::found(5, 1, 3, 5);
+    cluster.make(Change::Disown(FIRST));
+    cluster.down.insert(FIRST);
+    let successor = cluster.wipe(NodeId(2));
+    cluster.settle();
+    for range in cluster.map.ranges() {
+        assert_eq!(range.replicas()[..], [FIRST, NodeId(3), NodeId(4), NodeId(5), successor]);
+    }
+}
+
+#[test]
 fn two_replicas_of_a_range_are_never_condemned_together() {
     let cluster = Cluster::found(3, 3, 2, 3);
     let (_, results) = cluster.map.draft(&[Change::Condemn(FIRST), Change::Condemn(NodeId(2))]);

@@ -4,13 +4,15 @@
 //! that ships has no switch that turns a rule off.
 //!
 //! An edit quotes code with one expression «marked», and gives what replaces that expression. The quote must match one
-//! place, whatever its file, spaces, comments and trailing commas. A mutant that names no test may be caught by any.
+//! place, whatever its file, spaces, comments and trailing commas. A mutant that names no test is left to the seeds.
 
 mod graft;
 mod scratch;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -29,7 +31,7 @@ struct Options {
     /// How many seeds to try on the rest.
     #[arg(long, default_value_t = 200)]
     seeds_if_caught: u64,
-    /// Run only the tests that a mutant names, if it names any, and no seeds on one that tests catch.
+    /// Run only the tests that a mutant names, and seeds only if none of those catches it.
     #[arg(long)]
     quick: bool,
 }
@@ -72,20 +74,33 @@ fn main() -> Result<()> {
     let options = Options::parse();
     let mutants = read_mutants()?;
     let scratch = Scratch::build(&root(), &mutants)?;
-    let failing = scratch.failing_tests("", &[])?;
+    let is_chosen =
+        |name: &str| options.names.is_empty() || options.names.iter().any(|start| name.starts_with(start));
+    let chosen = Vec::from_iter(mutants.iter().filter(|mutant| is_chosen(&mutant.name)));
+    let named = Vec::from_iter(chosen.iter().flat_map(|mutant| mutant.tests.clone()));
+    let failing = scratch.failing_tests("", options.quick.then_some(&named))?;
     ensure!(failing.is_empty(), "these tests fail with nothing broken, so mend them first: {failing:?}");
 
     println!("| mutant | what is broken | scripts | exploration | seeds |\n|---|---|---|---|---|");
-    let chosen =
-        |name: &str| options.names.is_empty() || options.names.iter().any(|start| name.starts_with(start));
-    let mut troubles = vec![];
-    for mutant in mutants.iter().filter(|mutant| chosen(&mutant.name)) {
-        let trouble = match scratch.misfits.get(&mutant.name) {
-            Some(reason) => Some(reason.clone()),
-            None => hunt(&scratch, mutant, &options)?,
-        };
-        troubles.extend(trouble.map(|trouble| format!("{}: {trouble}", mutant.name)));
-    }
+    let next = AtomicUsize::new(0);
+    let hunter = || -> Result<Vec<String>> {
+        let mut troubles = vec![];
+        while let Some(mutant) = chosen.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let trouble = match scratch.misfits.get(&mutant.name) {
+                Some(reason) => Some(reason.clone()),
+                None => hunt(&scratch, mutant, &options)?,
+            };
+            troubles.extend(trouble.map(|trouble| format!("{}: {trouble}", mutant.name)));
+        }
+        Ok(troubles)
+    };
+    // A whole suite fills the cores by itself, and a few named tests do not.
+    let hunters = if options.quick { thread::available_parallelism()?.get() } else { 1 };
+    let troubles = thread::scope(|scope| {
+        let hunters = Vec::from_iter((0..hunters).map(|_| scope.spawn(hunter)));
+        Result::<Vec<_>>::from_iter(hunters.into_iter().map(|hunter| hunter.join().expect("no hunt panics")))
+    })?
+    .concat();
     ensure!(troubles.is_empty(), "not every mutant was caught as it should be\n{}", troubles.join("\n"));
     Ok(())
 }
@@ -96,7 +111,7 @@ fn hunt(
     Mutant { name, breakage, tests, .. }: &Mutant,
     options: &Options,
 ) -> Result<Option<String>> {
-    let mut failing = scratch.failing_tests(name, if options.quick { tests } else { &[] })?;
+    let mut failing = scratch.failing_tests(name, options.quick.then_some(tests))?;
     let seeds = match (failing.is_empty(), options.quick) {
         (true, _) => options.seeds,
         (false, false) => options.seeds_if_caught,

@@ -21,9 +21,9 @@ pids=$(grep -oE '"pid": *[0-9]+' "$folder/dev/cluster.json" | grep -oE '[0-9]+' 
 trial() {
     local key=$1 advice said code
     tessera get warm >/dev/null 2>&1
-    advice=$({ sleep 1; kill -STOP $pids; echo "add $key 100"; } | tessera txn 2>&1 | grep -oP '`\Ktessera outcome[^`]+')
+    said=$({ sleep 1; kill -STOP $pids; echo "add $key 100"; } | tessera txn 2>&1)
     kill -CONT $pids
-    [[ $advice == "tessera outcome"* ]] || exit 2
+    advice=$(grep -oP '`\Ktessera outcome[^`]+' <<<"$said") || { echo "could not run: no advice in: $said"; exit 2; }
     sleep 3
     # Should the first sending have been lost, sending it again under its id is what the guide allows.
     tessera txn "add $key 100" --id "$key" "$(grep -oE '[0-9a-f-]{36}' <<<"$advice")" >/dev/null || exit 2

@@ -41,6 +41,13 @@ def kill(n):
     nodes[n].wait()
 
 
+def pause_only(paused):
+    for n in paused:
+        nodes[n].send_signal(signal.SIGSTOP)
+    for n in nodes.keys() - paused:
+        nodes[n].send_signal(signal.SIGCONT)
+
+
 def tessera(*args, at=(4, 5, 6), timeout=15):
     try:
         run = subprocess.run(["tessera", "--addr", ",".join(map(address, at)), *args], capture_output=True, text=True, timeout=timeout)
@@ -80,16 +87,17 @@ def main():
     subprocess.run(["cp", "-al", folder / "n1/current/journal", folder / "files"], check=True)
     nodes[1].send_signal(signal.SIGCONT)
 
-    # Transfers between two accounts run one after another, so there are always some that are committed and wait their turn.
     lines = "while :; do tessera --addr $0 txn 'add alice -1' 'add bob 1'; done"
     for n in range(48):
         load.append(subprocess.Popen(["sh", "-c", lines, address(4 + n % 3)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True))
     time.sleep(1.5)
-    for _ in range(100):
-        for n in (1, 2):
-            nodes[n].send_signal(signal.SIGSTOP)
-        time.sleep(0.05)
-        if "range 1 to evaluate it" in tessera("explain")[1]:
+    for tries in range(1, 101):
+        # Range 2 votes. Range 1 votes and accepts. Range 2 accepts, which commits a transfer without range 1 hearing of it.
+        for paused in ((1, 2), (5, 6), (1, 2)):
+            pause_only(paused)
+            time.sleep(0.05)
+        if "range 1 to evaluate it" in tessera("explain", "--older-than", "0s", "--limit", "1000")[1]:
+            print(f"try {tries} caught a transfer between its commit and its parts")
             break
         for n in (1, 2):
             nodes[n].send_signal(signal.SIGCONT)

@@ -37,7 +37,10 @@ fn a_node_says_that_its_disk_has_stalled_for_as_long_as_it_has() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     cluster.stall_journal(3, FORGETTING);
     cluster.commit(1, &["k0"]);
-    cluster.run_for(ms(1100));
+    cluster.run_for(ms(1099));
+    // A report goes by the time of the last turn. A real node makes it in a turn of its own.
+    cluster.get(3, &["k0"]);
+    cluster.run_for(ms(1));
     assert!(cluster.report(3).stalled && !cluster.report(1).stalled);
     cluster.run_for(FORGETTING);
     assert!(!cluster.report(3).stalled);

@@ -142,6 +142,9 @@ fn a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what
 
 /// In both histories 2 has written more packets to 1 than it keeps stamps of, and has heard no answer. It has written
 /// more in the one that goes on, so only the length of its journal tells.
+///
+/// That history lasts longer, and a peer that 2 heard at its end would rightly find that it was rolled back itself.
+/// So 2 hears only 3, which never meets it again.
 #[test]
 fn a_witness_whose_packet_stamps_cannot_be_checked_is_heeded_while_the_journal_is_short_of_what_it_saw() {
     let (mut cluster, rules) = roll_back_one_beside_a_listener([17_500, 17_000].map(|reads| {
@@ -149,7 +152,7 @@ fn a_witness_whose_packet_stamps_cannot_be_checked_is_heeded_while_the_journal_i
         let mut cluster = Script::traced(plan, Trace::default());
         cluster.commit(1, &["k0"]);
         cluster.run_for(FORGETTING);
-        let unheard = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (1, 2));
+        let unheard = cluster.discard(|parcel| parcel.to.0 == 2 && parcel.from.0 != 3);
         (0..reads).for_each(|_| _ = cluster.read(2, "k0"));
         cluster.lift(unheard);
         cluster

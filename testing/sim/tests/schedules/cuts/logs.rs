@@ -163,8 +163,11 @@ fn an_old_log_beside_a_later_journal_is_not_continued() {
 fn a_range_that_is_resumed_leaves_a_gap() {
     let (mut cluster, absence) = old_disks::beside_an_absent_witness(plan(&[&[1, 2, 3]]), Script::roll_back);
     cluster.start_backup(OPERATOR, TICK);
+    // Until 3 halts, these two could compare the lost write, and rightly dispute it.
+    let apart = cluster.cut(&[1], &[3]);
     cluster.lift(absence);
-    cluster.run_until(|cluster| cluster.count(Event::RangeHalted) > 0);
+    cluster.run_until(|cluster| cluster.report(3).counters.get(Event::RangeHalted) > 0);
+    cluster.lift(apart);
     cluster.run_for(FORGETTING);
     cluster.overrule(3, Overrule::Resume(RangeId(1)));
     let resumed_at = cluster.true_time();

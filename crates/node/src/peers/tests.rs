@@ -197,12 +197,24 @@ fn a_bad_frame_says_what_is_wrong() {
     assert_eq!(decode(frame(&("message", "and more"))), WireError::Malformed);
 }
 
+/// A message that has waited for seconds is dropped, as on a crowded machine it may have. So the clocks stand still.
 #[test]
 fn messages_of_any_size_arrive_in_order() {
-    let (sender, receiver) = (End::new(), End::new());
+    let paused = || runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+    let [sender, receiver] = [(); 2].map(|()| End::run_by(paused(), "127.0.0.1:0", None));
     let message = |number: usize| number.to_string().repeat(if number == 500 { 10 << 20 } else { number });
-    (0..1000).for_each(|number| sender.send(&receiver.address, &message(number)));
-    (0..1000).for_each(|number| receiver.hears(&message(number)));
+    std::thread::scope(|scope| {
+        let _running = [&sender.runtime, &receiver.runtime].map(|runtime| {
+            // A paused clock leaps to the next timer, unless a blocking task is under way.
+            let (running, end) = mpsc::channel::<()>();
+            let task = runtime.spawn_blocking(move || end.recv());
+            scope.spawn(|| runtime.block_on(task));
+            running
+        });
+        let _clock = sender.runtime.enter();
+        (0..1000).for_each(|number| sender.send(&receiver.address, &message(number)));
+        (0..1000).for_each(|number| receiver.hears(&message(number)));
+    });
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn compound_plan(prey: Prey, seed: u64) -> Plan {
 /// `SIM_SEED` traces one storm, and `SIM_FIRST_SEED` is where a campaign begins.
 fn compound(prey: Prey, seeds: u64) {
     let seeds = std::env::var("SIM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
-    let (mut breaches, mut overlaps, mut outlasted) = (vec![], 0, 0);
+    let (mut breaches, mut overlaps) = (vec![], 0);
     let only = std::env::var("SIM_SEED").ok().map(|seed| seed.parse().unwrap());
     let first = std::env::var("SIM_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
     for seed in only.map_or(first..first + seeds, |seed| seed..seed + 1) {
@@ -66,15 +66,10 @@ fn compound(prey: Prey, seeds: u64) {
         let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
         let run = run(plan, if only.is_some() { trace } else { Trace::default() });
         overlaps += run.tally.get(&("damage", "during-a-refill")).unwrap_or(&0);
-        outlasted += run.tally.get(&("damage", "restarts-outlast-a-copy")).unwrap_or(&0);
         let counts = |kind: &str| prey != Prey::AnyRows || !kind.starts_with("stuck");
         breaches.extend(run.breach.filter(|breach| counts(&breach.kind)).map(|breach| (seed, breach)));
     }
     assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
-    assert!(
-        prey == Prey::AnyRows || outlasted <= seeds.div_ceil(200),
-        "restarts outlasted {outlasted} copies"
-    );
     assert!(overlaps > seeds, "only {overlaps} blocks went bad during a refill");
 }
 

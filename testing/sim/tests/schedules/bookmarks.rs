@@ -26,8 +26,8 @@ fn interrupt(cluster: &mut Script) {
     cluster.kill(2);
 }
 
-/// 3 needs a copy, and only 2 gives it one. That has been interrupted four times, so 3 has a bookmark.
-fn interrupted() -> Script {
+/// 3 needs a copy, and only 2 gives it one.
+fn interrupted_once() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
     (plan.limits.chunk_bytes, plan.backlog_bytes) = (128, 0);
     let mut cluster = Script::with(plan);
@@ -37,11 +37,29 @@ fn interrupted() -> Script {
     cluster.cut(&[1], &[3]);
     cluster.start(3);
     interrupt(&mut cluster);
+    cluster
+}
+
+/// That copy has been interrupted four times, so 3 has a bookmark.
+fn interrupted() -> Script {
+    let mut cluster = interrupted_once();
     for _ in 0..3 {
         cluster.start(2);
         interrupt(&mut cluster);
     }
     cluster
+}
+
+#[test]
+fn a_copy_on_which_its_range_depends_begins_anew_only_once() {
+    let mut cluster = interrupted_once();
+    cluster.destroy(1);
+    for _ in 0..2 {
+        cluster.start(2);
+        interrupt(&mut cluster);
+    }
+    assert!(copied(&cluster) > 2000);
+    cluster.finish();
 }
 
 /// 1 is dead. `k0.0` is in the first chunk, and is written again in every incarnation.

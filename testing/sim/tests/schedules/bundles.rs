@@ -161,6 +161,8 @@ fn an_outcome_is_kept_for_the_oldest_rider_of_a_bundle_that_waits() {
             )
         )
     });
+    // An id from the same millisecond as the payment's would keep that outcome by itself.
+    cluster.run_for(ms(5));
     cluster.append(7, &["k0", "k1"]);
     cluster.run_for(ms(5));
     let mut id = cluster.request(payment).id().cloned().unwrap();
@@ -277,6 +279,9 @@ fn each_rider_counts_as_a_tally_of_its_own() {
     // The bundle adds nothing in all, but another range could fail its credit alone.
     assert_eq!(race(&[(0, 50), (0, -50)], &[(60, -60)]), (false, vec![DONE; 3]));
     assert_eq!(race(&[(0, -30)], &[(40, -40), (40, -40)]), (false, vec![DONE, DONE, DECLINED]));
+    // The same two, where the first rider's own guard is too weak to hold anything back.
+    assert_eq!(race(&[(-100, 50), (0, -50)], &[(60, -60)]), (false, vec![DONE; 3]));
+    assert_eq!(race(&[(0, -30)], &[(0, -40), (40, -10)]), (false, vec![DONE, DONE, DECLINED]));
 }
 
 /// Three payments from `k0` to `k1`, of which the second is declined.

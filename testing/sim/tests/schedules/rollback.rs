@@ -141,13 +141,12 @@ fn a_witness_that_has_only_listened_is_heeded_while_the_journal_is_short_of_what
 }
 
 /// In both histories 2 has written more packets to 1 than it keeps stamps of, and has heard no answer. It has written
-/// more in the one that goes on, so only the length of its journal tells.
+/// more in the one that goes on, so only its journal tells.
 ///
 /// That history lasts longer, and a peer that 2 heard at its end would rightly find that it was rolled back itself.
 /// So 2 hears only 3, which never meets it again.
-#[test]
-fn a_witness_whose_packet_stamps_cannot_be_checked_is_heeded_while_the_journal_is_short_of_what_it_saw() {
-    let (mut cluster, rules) = roll_back_one_beside_a_listener([17_500, 17_000].map(|reads| {
+fn twins_beyond_their_packet_stamps() -> [Script; 2] {
+    [17_500, 17_000].map(|reads| {
         let plan = unverified(unattended_plan(&[&[1, 2, 3], &[2, 4, 5]]));
         let mut cluster = Script::traced(plan, Trace::default());
         cluster.commit(1, &["k0"]);
@@ -156,7 +155,12 @@ fn a_witness_whose_packet_stamps_cannot_be_checked_is_heeded_while_the_journal_i
         (0..reads).for_each(|_| _ = cluster.read(2, "k0"));
         cluster.lift(unheard);
         cluster
-    }));
+    })
+}
+
+#[test]
+fn a_witness_whose_packet_stamps_cannot_be_checked_is_heeded_while_the_journal_is_short_of_what_it_saw() {
+    let (mut cluster, rules) = roll_back_one_beside_a_listener(twins_beyond_their_packet_stamps());
     hear_the_witness_for_a_while(&mut cluster, rules);
     assert!(cluster.count(Event::RollbackFound) > 0, "the rollback is not found");
 }
@@ -171,9 +175,8 @@ fn a_witness_that_has_only_listened_is_heeded_after_the_journal_has_grown_past_w
 
 /// 1 has missed a removal, so 2 reads none of its packets. It answers them, which tells 1 that its new incarnation is
 /// at its address.
-#[test]
-fn a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed() {
-    let (mut cluster, rules) = roll_back_after(100);
+fn kill_beside_a_witness_that_has_missed_a_removal(twins: [Script; 2]) -> Script {
+    let (mut cluster, rules) = roll_back_one_after(twins, 100);
     revoke(&mut cluster, 7);
     outgrow_the_witness(&mut cluster);
     cluster.kill(2);
@@ -184,8 +187,20 @@ fn a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed(
     cluster.lift(rules[0]);
     cluster.run_for(ms(3000));
     hear_the_witness_for_a_while(&mut cluster, [unheard, rules[1]]);
+    cluster
+}
+
+#[test]
+fn a_witness_that_has_missed_a_removal_is_heeded_after_the_node_has_been_killed() {
+    let mut cluster = kill_beside_a_witness_that_has_missed_a_removal(twins());
     has_both_writes_or_refuses(&mut cluster);
     assert!(cluster.count(Event::RollbackFound) > 0);
+}
+
+#[test]
+fn a_witness_that_has_missed_a_removal_needs_no_packet_stamps() {
+    let cluster = kill_beside_a_witness_that_has_missed_a_removal(twins_beyond_their_packet_stamps());
+    assert!(cluster.count(Event::RollbackFound) > 0, "the rollback is not found");
 }
 
 /// 2 and 3 commit without the lost writes. 2 is killed while its journal is short, and starts when 1 is back.

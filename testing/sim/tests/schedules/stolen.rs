@@ -51,6 +51,8 @@ fn a_member_confirms_only_what_outlasts_a_power_cut() {
         cluster.stall_journal(3, ms(100));
         change(&mut cluster);
         let map = cluster.map().clone();
+        cluster.run_until(|cluster| cluster.node(3).map().unwrap().epoch() >= map.epoch());
+        assert!(!confirms(&cluster, NodeId(3), &map), "no sync can have ended yet");
         cluster.run_until(|cluster| confirms(cluster, NodeId(3), &map));
         let apart = cluster.isolate(&[3]);
         cluster.crash(3);

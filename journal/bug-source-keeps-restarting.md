@@ -58,3 +58,23 @@ It does not cure the storms. The outcomes of one busy key can be dozens of chunk
 Each variant also had one more in the few storms that it ran beyond those. Neither change was kept, since each makes patches the usual repair, for no gain that these numbers show. The first was later kept for the time in which a holder is silent, and is not known to cure the storms.
 
 A cure needs the store to sync what is staged at each bookmark, keep it at a start, and go on with its half-written tables. That was not tried.
+
+## Bookmarks after the first break
+
+Seed 14 of `Prey::SpareRows` came to stick in this way, and for a while the test excused one such storm in 200. In it a replica that is behind needs some 45 chunks from the only other one. The source fails one read in twelve,
+and about a third of its failures also cut the receiver's power. Each of those costs up to six seconds of waiting for the operator's word, and takes the count of breaks with it. So the receiver seldom came to a bookmark.
+
+The storm was replayed up to the homecoming's wait, and went on from there with 60 different random streams for each variant:
+
+| when a receiver that its range depends on asks for bookmarks | stuck, of 60 |
+|---|--:|
+| after three breaks, as any other | 43 |
+| **after one break** | 25 |
+| at once | 16 |
+
+The second was kept. The third would also have every unbroken copy of such a range list all remembered attempts with each chunk, and such a range forgets nothing. That cost was reasoned, and not measured.
+
+**A wrong measurement.** The first comparison switched the variant on for the whole storm, and gave 0 of 60 for both. Earlier copies had taken another course, so the storm never came to this situation.
+That is also why seed 14 now passes. The excuse is gone, and the test is as strict as it was before it. **The bug is rarer and not cured**, so a change of timing can make some storm stick again.
+
+**Why staged copies are still not kept.** Beside a new stored form, rows that outlast a restart in a draft would need rules for purges, for the quarantine, for old disks and for the room that they take. Those are four new ways to a wrong row, against a wait that needs three faults at once.

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::flow::Capacity;
 use crate::flow::forecast::Forecast;
 use crate::flow::gates::{GateIds, Gates, Took};
+use crate::flow::intake::scale;
 use crate::flow::window::{Margin, OWN_WINDOW_MIN, Window};
 use crate::{Body, Limits};
 
@@ -93,7 +94,7 @@ impl Admission {
         let is_admitted = !crowds_out
             && self.window.under_way() < size + size / USUAL_WINDOW_DIVISOR
             && self.moving_bytes <= room_bytes
-            && self.inside_calls / 2 < limits.requests
+            && self.inside_calls / 2 < calls_max(context)
             && self.inside_bytes / 2 <= room_bytes;
         self.window.enter();
         self.inside_calls += 1;
@@ -138,8 +139,9 @@ impl Admission {
         self.window.room()
     }
 
-    pub fn capacity(&mut self, now: Instant) -> Capacity {
-        Capacity { room: self.room(), service_time: self.forecast.service_time(now, self.window.under_way()) }
+    pub fn capacity(&mut self, context: &Context) -> Capacity {
+        let service_time = self.forecast.service_time(context.now(), self.window.under_way());
+        Capacity { room: self.room(), service_time, scale: scale(&context.map) }
     }
 
     pub fn stall(&mut self, context: &Context, pass: &mut Pass, request: &Body) {
@@ -189,9 +191,14 @@ impl Admission {
         } else {
             (Margin::of(took.in_all, timing.idle_target_time().max(took.allowed)), usual)
         };
-        let most = (self.window.under_way() * SPARE_FACTOR).min(context.limits.requests - usual).max(usual);
+        let most = (self.window.under_way() * SPARE_FACTOR).min(calls_max(context) - usual).max(usual);
         self.window.steer(margin, least, most);
     }
+}
+
+/// In a large cluster the coordinator of the busiest key has many calls, which each take long.
+fn calls_max(context: &Context) -> usize {
+    context.limits.requests * scale(&context.map).min(context.limits.requests_scale)
 }
 
 fn usual_window(limits: &Limits) -> usize {

@@ -39,7 +39,7 @@ pub(super) fn lateness(
         let outlook = evidence.executor.outlook(context, &work.execution);
         evidence.group.range.step().is_some()
             || outlook.scans() > 0
-            || outlook.cells().any(|(slot, _)| slot.queue.len() > 1)
+            || evidence.executor.is_contended(context, &work.execution)
     };
     let is_crowded = || ranges().flat_map(Electorate::holders).any(|&node| context.is_crowded(node));
     let is_harmless = (age < timing.held_age() || age < timing.harmless_age() && is_crowded())

@@ -59,6 +59,11 @@ impl Context {
         self.lag(node).is_crowded(self.now())
     }
 
+    /// That of the slowest holder.
+    pub fn worst_lag(&self, electorate: &Electorate) -> Duration {
+        electorate.holders().iter().map(|&node| self.lag_of(node)).max().unwrap_or_default()
+    }
+
     /// That of the slowest member of the fastest quorum.
     pub fn quorum_lag(&self, electorate: &Electorate) -> Duration {
         let lags = || electorate.holders().iter().map(|&node| self.lag_of(node));

@@ -81,6 +81,7 @@ impl BusyKeys {
         let range = context.map.electorate(context.map.range_of(&key).current_for(&key).id);
         if let Some((counted, range)) = self.find(&key).zip(range) {
             let least = context.timing.star_spacing(context.quorum_lag(range) * 2);
+            let least = least.max(context.timing.sparing_star_spacing(context.worst_lag(range)));
             counted.next_at = context.now() + counted.spacing.max(least);
             counted.spacing = counted.spacing * 3 / 4;
         }

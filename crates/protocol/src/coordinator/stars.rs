@@ -102,7 +102,7 @@ impl Coordinator {
         StarPlan { key, hub, spokes }: StarPlan,
     ) {
         let ids = Vec::from_iter(spokes.iter().flat_map(|(_, batch)| &batch.calls).copied());
-        if spokes.len() >= context.limits.spokes && !self.bundles.is_resting(ids.len()) {
+        if spokes.len() >= least_spokes(context, hub) && !self.bundles.is_resting(ids.len()) {
             let route = Route::of_star(hub, spokes.iter().map(|(spoke, batch)| (*spoke, batch.calls.len())));
             let requests: Vec<&Body> = ids.iter().map(|&id| &self.calls[id].request).collect();
             let shares = Shares::star(&requests, route, new_attempt(context), context);
@@ -195,6 +195,12 @@ impl Attempt {
 /// The keys that the request adds to quietly.
 fn added_keys(request: &Body) -> impl Iterator<Item = &[u8]> {
     keys_with(request, |action| matches!(action, Action::QuietAdd(_)))
+}
+
+/// The attempts of a hub that lags seldom take the fast path, so even the smallest star then costs no round trip more.
+fn least_spokes(context: &Context, hub: GenerationId) -> usize {
+    let lags = context.map.electorate(hub).is_some_and(|hub| !context.worst_lag(hub).is_zero());
+    if lags { context.limits.spokes.min(2) } else { context.limits.spokes }
 }
 
 /// A star is decided only once every spoke has voted, so one that may be slow is left out.

@@ -148,11 +148,13 @@ impl Retrier {
         // A ruling that is not yet believed shows that the rest should have come too.
         let is_late =
             record.applied().is_none() && work.ruling.is_none() && work.siblings.have_ruled(id, route);
+        // A star is finished only after its slowest spoke, and asking would cost its busy hub messages for each of them.
+        let patience = if route.is_star() && record.applied().is_some() { 2 } else { 1 };
         let overdue = lost
             || disturbed
             || is_late
             || may_have_lost_its_delegate(context, group, record)
-            || late >= context.timing.overdue_age();
+            || late >= context.timing.overdue_age() * patience;
         if overdue && (work.role.awaits_ruling() || !work.role.is_direct() && record.applied().is_some()) {
             retried.overdue_delegations.push(id);
             return context.timing.tick();

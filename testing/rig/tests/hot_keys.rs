@@ -1,0 +1,34 @@
+//! One account that is far busier than the rest, in a cluster whose nodes each coordinate few of its transfers.
+
+use clap::Parser;
+use tessera_rig::{Report, Settings};
+
+const MERCHANT: &str = "--nodes 30 --ranges 300 --hot merchant --rate 3000 --far 15 --near 15 --jitter 1 \
+                        --duration 6000 --warm-up 4000";
+
+fn run(flags: &str) -> Report {
+    let flags = format!("rig --skew uniform --timeout 4000 {flags}");
+    let report = tessera_rig::run(&Settings::parse_from(flags.split(' ')));
+    assert_eq!(report.audit_failure, None);
+    report
+}
+
+#[test]
+fn a_hot_payer_is_served_by_a_node_whose_turns_are_long() {
+    let report = run(
+        "--nodes 48 --ranges 48 --hot payer --cross 0 --rate 6000 --beat 30 --duration 2000 --warm-up 1000",
+    );
+    assert!(report.totals[0].p99_ms < 400.0, "{report}");
+}
+
+#[test]
+fn coordinators_with_few_payments_each_spare_a_merchant_that_lags() {
+    let report = run(&format!("{MERCHANT} --message 0.05 --packet 0.05"));
+    assert!(report.totals[0].p99_ms < 400.0, "{report}");
+}
+
+#[test]
+fn payments_that_can_pass_each_other_are_neither_held_back_nor_asked_about() {
+    let report = run(MERCHANT);
+    assert!(report.totals[0].p99_ms < 130.0 && report.per_call.packets < 20.5, "{report}");
+}

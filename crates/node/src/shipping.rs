@@ -12,6 +12,7 @@ mod known;
 mod parts;
 mod settings;
 mod slices;
+mod yielding;
 
 use std::sync::{Arc, OnceLock, mpsc};
 

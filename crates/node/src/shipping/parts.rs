@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tessera_archive::{Archive, FoundPart, PartEnd, cells_of};
 use tessera_model::{Cell, Span, Version};
 use tessera_protocol::backup::{BaseChunk, BaseRead};
 
 use super::slices::NEVER_RESUMED;
+use super::yielding::Stopwatch;
 use super::{Link, Question, ShippingError};
 use crate::Meter;
 use crate::inbox::Command;
@@ -17,6 +18,8 @@ use crate::inbox::Command;
 const PART_CHUNKS: u64 = 64;
 /// Bases get this part of the rate for copies, which are more urgent.
 const COPY_RATE_PARTS: u64 = 4;
+/// On crowded cores they get this part of that.
+const CROWDED_PARTS: u32 = 4;
 
 /// Gives up without an error if the node can no longer read the span, or need not. The parts that it has stored stand alone.
 pub(super) fn write_base(
@@ -26,14 +29,15 @@ pub(super) fn write_base(
     is_wanted: impl Fn() -> bool,
     stored: impl Fn(FoundPart),
 ) -> Result<(), ShippingError> {
-    let mut next_turn = Instant::now();
+    let (mut stopwatch, mut allotted) = (Stopwatch::start(), Duration::ZERO);
     let mut read = |cursor: &Cell| {
-        thread::sleep(next_turn.saturating_duration_since(Instant::now()));
-        let (asked_at, read) =
-            (Instant::now(), BaseRead { span: span.clone(), cursor: Some(cursor.clone()) });
+        let last = stopwatch.read();
+        thread::sleep(last.rest_within(allotted * CROWDED_PARTS).max(allotted.saturating_sub(last.took)));
+        stopwatch = Stopwatch::start();
+        let read = BaseRead { span: span.clone(), cursor: Some(cursor.clone()) };
         let chunk =
             is_wanted().then(|| link.ask(|sender| Command::Backup(Question::Rows(read, sender))))???;
-        next_turn = asked_at + time_for(link, &chunk);
+        allotted = time_for(link, &chunk);
         Some(chunk)
     };
     for mut left in cells_of(span) {

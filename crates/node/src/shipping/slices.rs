@@ -1,6 +1,7 @@
 //! Carries out the protocol's orders, each with one object, and has the small ones joined later.
 
 use std::sync::mpsc::{Receiver, SyncSender};
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
@@ -10,7 +11,9 @@ use tessera_protocol::backup::{Ending, Order, Region};
 use tessera_store::{Changelog, Parked, Shipment};
 
 use super::access::PERIOD_TICKS;
+use super::known::between;
 use super::settings::SettingsNote;
+use super::yielding::{CatchUp, Stopwatch};
 use super::{Job, Link, ShippingError};
 use crate::Meter;
 
@@ -29,10 +32,25 @@ struct Shipper<'a> {
 
 pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
     let mut shipper = Shipper { link, receipts, settings: SettingsNote::default(), spans: vec![] };
+    let (mut catch_up, mut rest) = (CatchUp::new(false), Duration::ZERO);
     for order in orders {
+        if !rest.is_zero() {
+            // A fresh order will leave out what other holders have shipped meanwhile.
+            thread::sleep(std::mem::take(&mut rest));
+            link.end_order(vec![], Ending::More);
+            continue;
+        }
+        let (order, stopwatch) = (Order { bytes: catch_up.bytes(order.bytes), ..order }, Stopwatch::start());
         let done = link.note(Job::Slices, shipper.carry_out(&order));
         let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
+        let oldest = regions.iter().map(|region| (region.times.start, region.times.end)).min();
         link.end_order(regions, end);
+        // A gap in the archive would be worse than slow transactions.
+        let may_rest = end == Ending::More && link.with_log(Changelog::is_long) == Some(false);
+        match oldest.filter(|_| may_rest) {
+            Some((from, to)) => rest = catch_up.rest_after(stopwatch.read(), between(from, to), order.tick),
+            None => catch_up = CatchUp::new(end == Ending::Failed),
+        }
     }
 }
 

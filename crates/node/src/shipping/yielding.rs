@@ -1,0 +1,126 @@
+//! Keeps shipping from taking cores that transactions need. `journal/yielding-cores.md` has the measurements.
+//!
+//! A thread that has had to wait for a core has also kept others waiting, so it then rests many times as long. On idle cores it
+//! never rests. A low priority would promise it no progress, and would not spare a container's quota.
+
+use std::time::{Duration, Instant};
+
+use tessera_budget::waited_for_a_core;
+
+/// A thread rests so many times as long as it has waited for a core.
+const REST_RATIO: u32 = 50;
+/// A node that is behind ships writes at least so many times as fast as they were made.
+const SPEED_MIN: u32 = 2;
+/// An order reads at least this part of what it may.
+const ORDER_PARTS_MAX: u64 = 32;
+
+/// Times some work of one thread.
+pub struct Stopwatch {
+    began: Instant,
+    waited: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub took: Duration,
+    /// For a core.
+    waited: Duration,
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self { began: Instant::now(), waited: waited_for_a_core() }
+    }
+
+    pub fn read(&self) -> Timing {
+        Timing { took: self.began.elapsed(), waited: waited_for_a_core().saturating_sub(self.waited) }
+    }
+}
+
+impl Timing {
+    /// The rest after this work, if both together may last so long.
+    pub fn rest_within(self, allowed: Duration) -> Duration {
+        (self.waited * REST_RATIO).min(allowed.saturating_sub(self.took))
+    }
+}
+
+/// Sizes the orders of a node that is behind, and the rests between them.
+pub struct CatchUp {
+    parts: u64,
+}
+
+impl CatchUp {
+    /// An archive that has failed may be far behind, and nothing is known of the cores yet.
+    pub fn new(has_failed: bool) -> Self {
+        Self { parts: if has_failed { ORDER_PARTS_MAX } else { 1 } }
+    }
+
+    /// How much to read for an order that allows this much.
+    pub fn bytes(&self, allowed: u64) -> u64 {
+        allowed.div_ceil(self.parts)
+    }
+
+    /// For an order that has shipped the writes of so long a time, and left more.
+    pub fn rest_after(&mut self, order: Timing, shipped: Duration, tick: Duration) -> Duration {
+        let allowed = shipped / SPEED_MIN;
+        // Other holders would step in after a longer silence.
+        let rest = order.rest_within(allowed.min(tick));
+        // On crowded cores that makes one order a tick. More would cost more, and transactions would queue behind larger ones.
+        if allowed < tick || rest < order.took {
+            self.parts = self.parts.div_ceil(2);
+        } else if allowed > 2 * tick {
+            self.parts = ORDER_PARTS_MAX.min(2 * self.parts);
+        }
+        rest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ORDER_BYTES: u64 = 32 << 20;
+    const WRITTEN_PER_SECOND: f64 = 5e6;
+    const BUILT_PER_SECOND: f64 = 150e6;
+
+    /// Gives the seconds of writes that a second ships, and the most CPU seconds of one order.
+    fn catch_up(waited_per_worked: f64, request_seconds: f64) -> (f64, f64) {
+        let (mut catch_up, mut shipped, mut elapsed, mut longest) = (CatchUp::new(true), 0.0, 0.0, 0_f64);
+        for _ in 0..1000 {
+            let bytes = catch_up.bytes(ORDER_BYTES) as f64;
+            let (worked, covered) = (bytes / BUILT_PER_SECOND, bytes / WRITTEN_PER_SECOND);
+            let waited = Duration::from_secs_f64(worked * waited_per_worked);
+            let took = waited + Duration::from_secs_f64(worked + request_seconds);
+            let rest = catch_up.rest_after(
+                Timing { took, waited },
+                Duration::from_secs_f64(covered),
+                Duration::from_secs(1),
+            );
+            (shipped, elapsed) = (shipped + covered, elapsed + (took + rest).as_secs_f64());
+            longest = longest.max(worked);
+        }
+        (shipped / elapsed, longest)
+    }
+
+    #[test]
+    fn idle_cores_catch_up_at_full_speed() {
+        assert_eq!(catch_up(0.0, 0.0).0.round(), BUILT_PER_SECOND / WRITTEN_PER_SECOND);
+    }
+
+    #[test]
+    fn crowded_cores_catch_up_slowly_and_in_short_steps() {
+        let (speed, longest) = catch_up(1.0, 0.0);
+        assert!(
+            (2.0..4.0).contains(&speed) && longest * BUILT_PER_SECOND < 4.0 * WRITTEN_PER_SECOND,
+            "{speed} {longest}"
+        );
+    }
+
+    #[test]
+    fn a_distant_archive_is_caught_up_with_on_crowded_cores_too() {
+        for request_seconds in [0.05, 0.3, 1.0] {
+            let (speed, _) = catch_up(1.0, request_seconds);
+            assert!(speed > 2.0, "{speed} with requests of {request_seconds} s");
+        }
+    }
+}

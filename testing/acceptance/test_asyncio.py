@@ -7,7 +7,18 @@ import pytest
 from grpc import StatusCode
 
 from cluster import PATIENCE, Cluster
-from tessera import AsyncClient, AsyncReads, Client, RequestId, Scan, Transaction, Unknown, Verdict
+from tessera import (
+    AsyncClient,
+    AsyncReads,
+    Client,
+    Receipt,
+    Rejected,
+    RequestId,
+    Scan,
+    Transaction,
+    Unknown,
+    Verdict,
+)
 from test_resends import WRITE, Scripted
 from test_resends import nodes as nodes
 
@@ -54,6 +65,56 @@ def test_open_calls_hold_no_thread_and_end_in_doubt_when_it_closes(nodes: Script
         assert {type(ending) for ending in await calls} == {Unknown}
 
     asyncio.run(main())
+
+
+def test_each_of_many_calls_at_once_gets_its_own_answer(three: Cluster) -> None:
+    keys = [b"acct/%08d" % (number * 100_000) for number in range(1000)]
+
+    async def main() -> None:
+        async with await AsyncClient.connect(three.addresses, timeout=PATIENCE) as client:
+            adds = [Transaction().add(key, number) for number, key in enumerate(keys)]
+            adds[500] = Transaction()
+            endings = await asyncio.gather(*map(client.transact, adds), return_exceptions=True)
+            assert [(at, type(it)) for at, it in enumerate(endings) if isinstance(it, BaseException)] == [
+                (500, Rejected)
+            ]
+            entries = await asyncio.gather(*map(client.get, keys))
+            assert [it and int(it.value) for it in entries] == [*range(500), None, *range(501, 1000)]
+
+    asyncio.run(main())
+
+
+def burst(nodes: Scripted, timeout: float = PATIENCE) -> list[type]:
+    """How twenty writes end that begin together."""
+
+    async def main() -> list[type]:
+        async with await AsyncClient.connect(nodes.addresses, timeout=PATIENCE, slow=60) as client:
+            calls = (client.transact(WRITE, timeout=timeout) for _ in range(20))
+            return [type(ending) for ending in await asyncio.gather(*calls, return_exceptions=True)]
+
+    return asyncio.run(main())
+
+
+@pytest.mark.parametrize(("code", "ending"), [(StatusCode.OK, Receipt), (StatusCode.OUT_OF_RANGE, Rejected)])
+def test_calls_that_begin_together_share_a_batch(nodes: Scripted, code: StatusCode, ending: type) -> None:
+    nodes.script = [code]
+    assert burst(nodes) == [ending] * 20
+    assert (nodes.batches, len(nodes.writes)) == (1, 20)
+
+
+def test_a_batch_that_gets_no_answer_is_in_doubt(nodes: Scripted) -> None:
+    nodes.script = [None]
+    assert burst(nodes, timeout=1) == [Unknown] * 20
+
+
+def test_a_refusal_of_a_batch_as_malformed_rejects_none_of_its_calls(nodes: Scripted) -> None:
+    nodes.script, nodes.stream_refusal = [StatusCode.OK], StatusCode.INVALID_ARGUMENT
+    assert burst(nodes) == [Receipt] * 20 and nodes.batches
+
+
+def test_a_refusal_of_the_caller_rejects_all_calls_of_its_batch(nodes: Scripted) -> None:
+    nodes.script, nodes.stream_refusal = [StatusCode.PERMISSION_DENIED], StatusCode.PERMISSION_DENIED
+    assert burst(nodes) == [Rejected] * 20 and nodes.batches == 1
 
 
 def test_a_cancelled_call_is_not_sent_again(nodes: Scripted) -> None:

@@ -38,9 +38,15 @@ class Scripted:
         self.delay = 0.0
         self.made_up = 0
         """So many of the first writes get their codes from a proxy, and so without the mark of a refusal."""
+        self.batches = 0
+        self.stream_refusal: StatusCode | None = None
+        """Ends each stream, with the mark and before any answer."""
         self.epoch = 1
         self.ended = Event()
-        store: Handlers = {"Transact": grpc.unary_unary_rpc_method_handler(self.transact)}
+        store: Handlers = {
+            "Transact": grpc.unary_unary_rpc_method_handler(self.transact),
+            "TransactStream": grpc.unary_stream_rpc_method_handler(self.stream),
+        }
         admin: Handlers = {"Routing": grpc.unary_unary_rpc_method_handler(self.routing)}
         services = {"tessera.v1.Store": store, "tessera.v1.Admin": admin}
         handlers = [grpc.method_handlers_generic_handler(name, calls) for name, calls in services.items()]
@@ -53,10 +59,28 @@ class Scripted:
         ranges = [admin_pb2.RangeRoute(id=1, replicas=[0, 1, 2])]
         return admin_pb2.RoutingResponse(epoch=self.epoch, nodes=nodes, ranges=ranges).SerializeToString()
 
+    def next_code(self, body: bytes) -> StatusCode | None:
+        self.writes.append(body)
+        return self.script.pop(0) if len(self.script) > 1 else self.script[0]
+
+    def stream(self, batch: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        self.batches += 1
+        if self.stream_refusal:
+            context.set_trailing_metadata((("tessera-refused", "1"),))
+            context.abort(self.stream_refusal, self.stream_refusal.name)
+        requests, answers = tessera_pb2.RequestBatch.FromString(batch).requests, tessera_pb2.ResponseBatch()
+        for it in requests:
+            if (code := self.next_code(it.request.SerializeToString())) is StatusCode.OK:
+                answers.responses.add(tag=it.tag).response.outcome.verdict = tessera_pb2.VERDICT_COMMITTED
+            elif code:
+                answers.responses.add(tag=it.tag).failure.code = code.value[0]
+        yield answers.SerializeToString()
+        if len(answers.responses) < len(requests):
+            self.ended.wait()
+
     def transact(self, body: bytes, context: grpc.ServicerContext) -> bytes:
         if tessera_pb2.TransactRequest.FromString(body).HasField("id"):
-            self.writes.append(body)
-            code = self.script.pop(0) if len(self.script) > 1 else self.script[0]
+            code = self.next_code(body)
             time.sleep(self.delay)
             if code is None:
                 self.ended.wait()

@@ -38,6 +38,7 @@ Command = list[str | Path]
 def clients() -> dict[str, Command]:
     return {
         "asyncio": [sys.executable, Path(__file__).with_name("asyncio_driver.py")],
+        "batches": [sys.executable, Path(__file__).with_name("batches_driver.py")],
         "go": [built("./internal/driver")],
         "java": [*java(LIBRARIES / "*", PROJECT / "target/test-classes"), "tessera.Driver"],
         "python": [sys.executable, Path(__file__).with_name("python_driver.py")],

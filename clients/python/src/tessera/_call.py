@@ -104,7 +104,7 @@ class Call:
             due = 0.0
             while (now := time.monotonic()) < deadline and not self._abandoned:
                 if now >= due and ended.empty():
-                    due = now + self._send_another(now, deadline, ended.put)
+                    due = now + self._send_another(now, deadline, ended)
                 if (link := await ended.get(max(0, min(due, deadline) - now))) is None:
                     continue
                 sending, sent = self._open.pop(link)
@@ -131,7 +131,7 @@ class Call:
             for sending, _ in self._open.values():
                 sending.cancel()
 
-    def _send_another(self, now: float, deadline: float, ended: Callable[[Link], None]) -> float:
+    def _send_another(self, now: float, deadline: float, ended: Blocking[Link] | Suspending[Link]) -> float:
         """Returns how long to wait before trying this again."""
         hedge = self._pace.hedge
         if now < self._hedge_at:
@@ -151,7 +151,9 @@ class Call:
             return hedge
         self._free = False
         self._unexplained += 1
-        sending = best.send(self._method, self._body, deadline - now, lambda _: ended(best))
+        sending = best.send(
+            self._method, self._body, deadline - now, lambda _: ended.put(best), loop=ended.loop
+        )
         self._open[best] = sending, now
         self._hedge_at = now + hedge * (1 << min(len(self._open) - 1, 4))
         return hedge / 3

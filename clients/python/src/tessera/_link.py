@@ -7,23 +7,33 @@ need not run it while it hears its peers, so probes add nothing to a busy one.
 
 from __future__ import annotations
 
+import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from threading import Lock
 from typing import TypeAlias
 
 import grpc
 
+from ._batch import Batcher, Failure
 from ._transaction import Transaction, seal
 from ._trials import Trials
 
 TRANSACT = "/tessera.v1.Store/Transact"
+TRANSACT_STREAM = "/tessera.v1.Store/TransactStream"
 GET_OUTCOME = "/tessera.v1.Store/GetOutcome"
 ROUTING = "/tessera.v1.Admin/Routing"
 
 # The trailer with which a node marks a call that has applied nothing and never will.
 REFUSED = "tessera-refused"
+# Other refusals of a stream, as for a malformed batch, say nothing of each request in it.
+FOR_A_WHOLE_STREAM = {
+    grpc.StatusCode.NOT_FOUND,
+    grpc.StatusCode.PERMISSION_DENIED,
+    grpc.StatusCode.UNAUTHENTICATED,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+}
 KEY_BYTES_MAX = 4096
 PROMPT_PROBES_NEEDED = 3
 DEFEATS_MAX = 8
@@ -45,7 +55,7 @@ CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
 )
 
-Sending: TypeAlias = "grpc.Future[bytes]"
+Sending: TypeAlias = "grpc.Future[bytes] | asyncio.Future[bytes]"
 Certificates: TypeAlias = tuple[bytes, bytes, bytes]
 
 
@@ -59,15 +69,19 @@ def is_refused(call: grpc.Call) -> bool:
 
 
 def failure_of(sending: Sending) -> tuple[grpc.StatusCode, str] | None:
-    """For a sending that has ended. `None` if it has an answer.
-
-    gRPC and proxies make up codes of their own, so one without the mark of a refusal is told as UNKNOWN.
-    """
+    """For a sending that has ended. `None` if it has an answer."""
     error = sending.exception() if not sending.cancelled() else grpc.FutureCancelledError()
+    return _judge(error) if error else None
+
+
+def _judge(error: BaseException) -> tuple[grpc.StatusCode, str]:
+    """gRPC and proxies make up codes of their own, so one without the mark of a refusal is told as UNKNOWN."""
+    if isinstance(error, Failure):
+        return error.code, error.message
     if isinstance(error, grpc.Call):
         is_trusted = is_refused(error) or error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
         return error.code() if is_trusted else grpc.StatusCode.UNKNOWN, error.details() or error.code().name
-    return (grpc.StatusCode.CANCELLED, "the call was cancelled") if error else None
+    return grpc.StatusCode.CANCELLED, "the call was cancelled"
 
 
 def probe_body(near: bytes) -> bytes:
@@ -88,6 +102,7 @@ class Link:
         self._certs, self._cluster = certs, cluster
         self._certificates = read_certificates(certs) if certs else None
         self._channel = self._dial()
+        self._batcher = Batcher()
         self._lock = Lock()
         self._prompt_probes = 0
         self._probe_due = 0.0
@@ -99,11 +114,17 @@ class Link:
         timeout: float,
         ended: Callable[[Sending], None],
         skippable: bool = False,
+        loop: asyncio.AbstractEventLoop | None = None,
     ) -> Sending:
+        """`loop` is that of the task which sends."""
+        if loop and method == TRANSACT:
+            answer = self._batcher.send(loop, self._stream, body, time.monotonic() + timeout)
+            if answer is not None:
+                answer.add_done_callback(ended)
+                return answer
         call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
-        metadata = [("tessera-cluster", cluster)] if (cluster := self._cluster()) else []
-        metadata += [("tessera-probe", "1")] if skippable else []
-        sending = call.future(body, timeout=timeout, metadata=tuple(metadata))
+        metadata = self._metadata() + ((("tessera-probe", "1"),) if skippable else ())
+        sending = call.future(body, timeout=timeout, metadata=metadata)
         sending.add_done_callback(ended)
         return sending
 
@@ -154,6 +175,17 @@ class Link:
 
     def close(self) -> None:
         self._channel.close()
+
+    def _metadata(self) -> tuple[tuple[str, str], ...]:
+        return (("tessera-cluster", cluster),) if (cluster := self._cluster()) else ()
+
+    def _stream(self, batch: bytes, timeout: float) -> Iterator[bytes]:
+        call: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(TRANSACT_STREAM)
+        try:
+            yield from call(batch, timeout=timeout, metadata=self._metadata())
+        except grpc.RpcError as error:
+            code, message = _judge(error)
+            raise Failure(code if code in FOR_A_WHOLE_STREAM else grpc.StatusCode.UNKNOWN, message) from None
 
     def _renew(self) -> None:
         """A connection outlives its certificate, so the folder is read again only when there is trouble."""

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import queue
 from collections.abc import Coroutine
+from threading import get_ident
 from typing import Any, Generic, TypeVar, cast
 
 T = TypeVar("T")
@@ -16,6 +17,8 @@ T = TypeVar("T")
 
 class Blocking(Generic[T]):
     """A queue that any thread fills, and for which one thread waits."""
+
+    loop = None
 
     def __init__(self) -> None:
         # In CPython 3.11, SimpleQueue.get waits for ever if its timeout passes just as it begins.
@@ -33,12 +36,15 @@ class Suspending(Generic[T]):
 
     def __init__(self) -> None:
         self._queue: asyncio.Queue[T] = asyncio.Queue()
-        self._loop, self.empty = asyncio.get_running_loop(), self._queue.empty
+        self.loop, self.empty = asyncio.get_running_loop(), self._queue.empty
+        self._thread = get_ident()
 
     def put(self, item: T) -> None:
+        if get_ident() == self._thread:
+            return self._queue.put_nowait(item)
         # The loop may have closed since the call ended.
         with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(self._queue.put_nowait, item)
+            self.loop.call_soon_threadsafe(self._queue.put_nowait, item)
 
     async def get(self, timeout: float) -> T | None:
         with contextlib.suppress(TimeoutError):

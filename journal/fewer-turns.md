@@ -33,6 +33,23 @@ These are alternating runs on 32 quiet cores, with six nodes and two million acc
 
 **So the waits fell below the limit, and the limit did not move.** 150,000 a second lie just beyond it, and no p99 is good there.
 
+## On thirty servers
+
+These are single runs of 15 s at 150,000 a second, without an audit, on a fresh cluster whose hottest range lay on two slow machines. The newer build also has other work on patiences, windows and stars, so no gain can be put down to this entry alone.
+
+| | p50, ms | p99 | given up | packets a transfer |
+|---|--:|--:|--:|--:|
+| `dab16dd6` | 67 | endless | 27,178 | 1.24 |
+| with all four changes | 63 | 1,901 | 4,758 | 1.18 |
+| and `--gather 2ms` | 57 | 885 | 32 | 1.52 |
+
+The shorter rest had [doubled the p99](peak-on-separate-machines.md) with one protocol thread, so one run did not make it the default.
+
+**Few forecasts counted there**: 67 to 250 a second on the median node, where one thread had used 625 to 770. We suspect that votes now leave before the rows of a cold account have been loaded, so that the forecast comes after the decision.
+Believing a late forecast would be another change of W4, and would not shorten the slow path. It was not built.
+
+The fullest nodes used only 1.55 of their four cores. Some left a sixth of their messages or more for after the join, while others left none. A replica that is moving takes no lane, and the autopilot moves ranges off just those nodes.
+
 ## What the limit is
 
 [A patch](fewer-turns.patch) writes down the CPU time of each job of each fork, and of the serial part between two forks. From those we worked out how long forks would take on threads that never wait for a core.

@@ -174,6 +174,65 @@ fn a_spoke_that_must_do_without_its_delegate_costs_the_other_spokes_nothing() {
     assert_eq!(bypassed, 2);
 }
 
+/// `S-early-word-is-dropped`.
+#[test]
+fn a_star_is_finished_unasked_although_one_spoke_was_done_before_its_hub_had_the_ruling() {
+    for is_direct in [false, true] {
+        let mut cluster = hasty_bank();
+        warm_up(&mut cluster);
+        cluster.run_for(ms(1));
+        let mute = if is_direct { FIRST[0] } else { 0 };
+        cluster.discard_messages(move |parcel, it| {
+            parcel.from.0 == mute && matches!(it, Message::Evaluated(..))
+        });
+        let ruling = hold_ruling_of_hub(&mut cluster);
+        let asks = cluster.hold_messages(|_, it| matches!(it, Message::Share(_, ToShare::Ask { .. })));
+        assert_eq!(pay_busy_merchant(&mut cluster, [10, 20]).map(|it| verdict(&mut cluster, it)), [DONE; 2]);
+        cluster.run_for(ms(9));
+        assert!(!cluster.held(ruling).is_empty());
+        cluster.lift(ruling);
+        cluster.run_for(FORGETTING);
+        assert!(cluster.held(asks).is_empty() && (1..=9).all(|machine| cluster.report(machine).records == 0));
+        assert_eq!(cluster.count(Event::DelegatesBypassed), u64::from(is_direct));
+        end(cluster, [130, 90, 80]);
+    }
+}
+
+/// `S-early-word-covers-all`.
+#[test]
+fn the_early_word_of_one_spoke_does_not_finish_a_star_that_another_has_yet_to_apply() {
+    let mut cluster = hasty_bank();
+    warm_up(&mut cluster);
+    cluster.run_for(ms(1));
+    let ruling = hold_ruling_of_hub(&mut cluster);
+    cluster.hold_messages(|parcel, it| {
+        FIRST.contains(&parcel.to.0) && matches!(it, Message::Share(_, ToShare::Ruled { .. }))
+    });
+    let finished = cluster.hold_messages(|parcel, it| {
+        SECOND.contains(&parcel.to.0) && matches!(it, Message::Share(_, ToShare::Covered(_)))
+    });
+    assert_eq!(pay_busy_merchant(&mut cluster, [10, 20]).map(|it| verdict(&mut cluster, it)), [DONE; 2]);
+    cluster.run_for(ms(9));
+    assert!(!cluster.held(ruling).is_empty());
+    cluster.lift(ruling);
+    cluster.run_for(ms(9));
+    assert!(cluster.held(finished).is_empty());
+    end(cluster, [130, 90, 80]);
+}
+
+/// Word that an attempt is applied is held back for under 2 ms.
+fn hasty_bank() -> Script {
+    let mut plan = layout();
+    plan.timing.lazy_sync = ms(1) / 20;
+    bank(plan)
+}
+
+fn hold_ruling_of_hub(cluster: &mut Script) -> RuleId {
+    cluster.hold_messages(
+        |_, it| matches!(it, Message::Share(_, ToShare::Ruled { partners, .. }) if partners.len() == 2),
+    )
+}
+
 /// `S1-recovery-commits`. The hub cannot know that the first spoke never voted.
 #[test]
 fn the_hub_alone_ends_a_star_whose_coordinator_is_lost_with_a_spoke() {

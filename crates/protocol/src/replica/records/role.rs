@@ -64,9 +64,13 @@ impl Role {
 }
 
 impl Count {
-    pub fn new(partners: Partners) -> Box<Self> {
-        let partner =
-            |(generation, delegate)| Partner { generation, delegate, is_covered: false, is_told: false };
+    pub fn new(partners: Partners, is_covered: impl Fn(GenerationId) -> bool) -> Box<Self> {
+        let partner = |(generation, delegate)| Partner {
+            generation,
+            delegate,
+            is_covered: is_covered(generation),
+            is_told: false,
+        };
         Box::new(Self { applied_by: Nodes::new(), partners: partners.into_iter().map(partner).collect() })
     }
 

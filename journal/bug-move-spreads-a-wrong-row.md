@@ -18,7 +18,7 @@ to go by the majority drops the last right replica where a wrong row has spread 
 
 **Cost.**
 - A drain now reads all its rows from the drained node, within that node's `copy-rate` and disk. Up to `moves-per-node` sources used to share it, so a drain that is bound by its sources can take four times as long.
-  This was not measured, and the drains in `docs/benchmarks.md` are from before it.
+  This was not measured, and the drains in `earlier-benchmarks.md` are from before it.
 - A leaver that is far away, or whose disk is failing, is tried first, for each range anew: draining 17 ranges from a node whose reads hang took 52 s. A move off a node that has just died waits 10 s before it copies.
 - Moving a wrong replica used to mend it by chance. Now its successor has its rows, until `tessera check --replace` is used.
 

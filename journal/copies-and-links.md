@@ -76,7 +76,7 @@ The drain meets the target of 1.5 times, and takes a third longer. The repair me
 
 ## On separate machines again
 
-[Two drains and a repair](../docs/benchmarks.md#on-separate-machines) at `f599afe` had a moving p99 of 17, 19 and 33 ms, where it had been 31 and 38. In each run the same ranges were slower at rest than moving, so the hosts'
+[Two drains and a repair](earlier-benchmarks.md#on-separate-machines) at `f599afe` had a moving p99 of 17, 19 and 33 ms, where it had been 31 and 38. In each run the same ranges were slower at rest than moving, so the hosts'
 noise is now larger than what a move costs, and these machines cannot show whether the target is met.
 
 With 10.3 GiB of rows on disks of 24, neither the drain nor the repair ended. A node with 11.4 GB free copied a third of a range of 591 MiB, found that it lacked 1 MiB, and began again, 36 times.

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-[The conditions](../docs/benchmarks.md#conditions) explain the figures. [What version 8 costs](cost-of-version-8.md) goes on from here.
+[The conditions](earlier-benchmarks.md#conditions) explain the figures. [What version 8 costs](cost-of-version-8.md) goes on from here.
 
 `40a5ed0` is the last build before [the bugs](README.md#bugs) were fixed, and `e71fb41` has most of the fixes. They took turns on a machine with 32 AMD EPYC cores that ran nothing else,
 whose host stole 0.5 to 5 s of CPU from each run. Each cell has three runs, in order, and times are in milliseconds.

@@ -6,7 +6,7 @@
 The changes for [an absent node](spilling-at-the-peak.md) and [its return](catching-up-at-the-peak.md) had been timed only on a crowded machine.
 
 Two comparisons followed, each on a fresh machine with 32 AMD EPYC cores that ran nothing else. The builds took turns, three times each, on six nodes with 600 ranges.
-**Every run is here, and each cell has them in order.** Times are in milliseconds, and [the conditions](../docs/benchmarks.md#conditions) explain the figures. A p99 is endless if over 1% of the transfers were given up.
+**Every run is here, and each cell has them in order.** Times are in milliseconds, and [the conditions](earlier-benchmarks.md#conditions) explain the figures. A p99 is endless if over 1% of the transfers were given up.
 
 ## Where the peak went
 

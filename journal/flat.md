@@ -60,7 +60,7 @@ had only moved: each of a node's 300 replicas had its own small tables, in some 
 ## What is left
 
 The protocol's thread takes 44 µs for a transfer at 100,000 a second, against a budget of 28. The throw-away prototype took 23 on the same machine in the same minute, its links included.
-Six threads therefore end at about 135,000 a second. [The benchmarks](../docs/benchmarks.md#the-flat-data-path) have the rows.
+Six threads therefore end at about 135,000 a second. [The benchmarks](earlier-benchmarks.md#the-flat-data-path) have the rows.
 
 - The design says to split a node into shards if this stays above 30 µs. That is not built.
 - Answers still cross to the thread for clients as three allocations, and requests are decoded into a tree before they are encoded as a body.

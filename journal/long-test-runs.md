@@ -90,7 +90,7 @@ choices, and which unsynced writes a power cut keeps are not varied. Seeds vary 
 
 No scenario judges speed. How soon moves start and a woken node catches up is asserted in simulated time, by
 `cargo test --release -p tessera-sim --test pace`. On real processes both are
-[rows of the benchmark](../docs/benchmarks.md#faults-that-repeat-or-linger). The runs below had seven small nodes, on a shared machine.
+[rows of the benchmark](earlier-benchmarks.md#faults-that-repeat-or-linger). The runs below had seven small nodes, on a shared machine.
 
 **`tessera-harness scenario old-map`** asks for five moves a second of eight ranges, while one node hears everything 300 ms
 late and so coordinates up to 15 epochs behind. The load goes on, 15 s at a time, until 75 moves have ended under it. It fails on a

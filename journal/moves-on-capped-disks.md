@@ -1,7 +1,7 @@
 # Moves on capped disks, measured on separate machines
 
 **Problem.** The [disk's budget](disk-budget.md) and [copies without a brake](no-brake.md) had been tried only on one machine, with a gigabyte or two. We ran them with 10 GB on each
-node, under the conditions in [benchmarks.md](../docs/benchmarks.md#capped-disks). Up to four clusters ran side by side. Times are in ms, and each line is one run.
+node, under the conditions in [the benchmarks](earlier-benchmarks.md#capped-disks). Up to four clusters ran side by side. Times are in ms, and each line is one run.
 
 ## The drain among four nodes
 
@@ -63,7 +63,7 @@ twice the quickest delay slowed one large copy from 95 MiB/s to 67, so it now al
 - **The slow link lost the word that the copy was too slow**, twice, and the copy began again. The source now answers every later pull with it. Only 0.1 MB/s of rows crossed that link; we did not find out why.
 - **After the source's power cut, the remains of the first copy kept out the second.** They were still being freed, and now count as room. The second run had a smaller range, 4 GB against 5.
 - With build 1, a fill without caps stood still for 29 s because the disks counted as full at about 15 GB. Its half hour was stopped after 17 minutes, at 14 GB, when two nodes had briefly done so too.
-  Its p99 was 25 to 31, and its longest wait 472. The half hour in benchmarks.md is of build 4, and the statements of build 5. At 1,500 and 4,000 statements a second the transfers' p99 was 41.7 and 35.2.
+  Its p99 was 25 to 31, and its longest wait 472. The half hour in `earlier-benchmarks.md` is of build 4, and the statements of build 5. At 1,500 and 4,000 statements a second the transfers' p99 was 41.7 and 35.2.
 - **`tessera check` compared one page at a time in the whole cluster.** Now every node compares one. It still takes 400 s for 14 GB on a node, and one large range uses only one node, so we split ours first.
 - **At rest the journal takes 2,100 to 2,800 of the 3,000 IOPS**, and all of them beside many statements, since syncs are spaced only while there is background work. That probably raises the p99 at rest, and flatters the ratios. It is not changed.
 - **A busy taker may refuse a copy that fits.** A table of level 0 that reaches across the gap makes the copy count twice, although RocksDB would let it pass that table

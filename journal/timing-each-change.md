@@ -92,7 +92,7 @@ No run waited a second for the host. The last two columns each add one thing to 
 
 ## All together, and the optimized build
 
-[The benchmarks](../docs/benchmarks.md#cluster-version-8) have these runs in full, of `8a234b3a` and `6a9b3fbc`. The first pair waited 12 and 10 s for the host, and no other run over 5.
+[The benchmarks](earlier-benchmarks.md#cluster-version-8) have these runs in full, of `8a234b3a` and `6a9b3fbc`. The first pair waited 12 and 10 s for the host, and no other run over 5.
 
     export TESSERA_LANES=3
     compare seconds=12 kill@55000 seconds=8 peak@75000 seconds=6 threads=4 closed-loop threads=None peak@100000 \

@@ -99,6 +99,7 @@ impl Member {
         let (now, epoch) = (context.now(), context.map.epoch());
         let link = context.node.links.get_mut(from).expect("just made");
         link.liveness.on_packet(now, &context.timing);
+        context.outboxes.on_packet(from);
         link.headroom = packet.headroom;
         link.stranded = std::mem::take(&mut packet.stranded);
         link.scan_queue = packet.scan_queue;

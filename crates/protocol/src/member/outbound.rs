@@ -1,11 +1,11 @@
 //! The packets that leave at the end of a turn, and what goes on each beside its messages.
 
 use super::Member;
-use crate::Envelope;
 use crate::format::envelope::{Contents, Packet};
 use crate::format::message::{Message, Probe};
 use crate::trust::acknowledgement::PacketStamp;
 use crate::trust::incarnation::LastSeen;
+use crate::{Envelope, flow};
 
 /// A turn's messages to one peer are cut into packets of about this size.
 const PACKET_BYTES: usize = 4 << 20;
@@ -25,7 +25,11 @@ impl Member {
         let lag = self.context.lag_report();
         let mute = !self.context.may_write_packets();
         let reply_to = self.addresses.reply_to().clone();
-        for to in self.context.outboxes.take_due() {
+        for to in self.context.outboxes.take_due(self.context.now()) {
+            if let Some(until) = flow::put_off_until(&self.context, to) {
+                self.context.outboxes.put_off(to, until);
+                continue;
+            }
             let mut news = self.news_for(to);
             let context = &mut self.context;
             let (now, synced) = (context.now(), context.journal.synced());

@@ -1,6 +1,6 @@
 //! The messages that have yet to leave, and when each peer is due a packet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use smallvec::SmallVec;
 use tessera_model::{Instant, NodeId};
@@ -27,6 +27,8 @@ pub(crate) struct Outboxes {
     by_node: HashMap<NodeId, Outbox>,
     /// The peers that have a packet due.
     due: Vec<NodeId>,
+    /// Those whose packet was put off, and until when.
+    put_off: BTreeSet<(Instant, NodeId)>,
     /// Those whose messages can wait, for each delay: until when, and how often each outbox had been emptied by then.
     lazy: [VecDeque<(Instant, NodeId, u64)>; 3],
     /// Messages from this node to itself.
@@ -36,9 +38,10 @@ pub(crate) struct Outboxes {
 #[derive(Default)]
 struct Outbox {
     messages: Messages,
-    /// A packet leaves at the end of this turn.
+    /// A packet leaves at the end of this turn, unless it is put off.
     due: bool,
-    /// If not, that of the message which can wait least.
+    put_off_until: Instant,
+    /// If none is due, that of the message which can wait least.
     urgency: Urgency,
     /// Until then the peer may be waiting for whatever it is sent.
     awaited_until: Instant,
@@ -81,7 +84,12 @@ impl Outboxes {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.lazy.iter().filter_map(VecDeque::front).map(|(deadline, ..)| *deadline).min()
+        self.lazy
+            .iter()
+            .filter_map(VecDeque::front)
+            .map(|(deadline, ..)| *deadline)
+            .chain(self.put_off.first().map(|&(until, _)| until))
+            .min()
     }
 
     /// The next peer whose messages have waited long enough.
@@ -103,8 +111,29 @@ impl Outboxes {
     }
 
     /// The peers that get a packet this turn.
-    pub fn take_due(&mut self) -> Vec<NodeId> {
+    pub fn take_due(&mut self, now: Instant) -> Vec<NodeId> {
+        while self.put_off.first().is_some_and(|&(until, _)| until <= now) {
+            self.due.extend(self.put_off.pop_first().map(|(_, to)| to));
+        }
         std::mem::take(&mut self.due)
+    }
+
+    /// Hands one of them back. Its messages gather until then, or until it is heard from.
+    pub fn put_off(&mut self, to: NodeId, until: Instant) {
+        self.by_node.entry(to).or_default().put_off_until = until;
+        self.put_off.insert((until, to));
+    }
+
+    /// The peer may have caught up.
+    pub fn on_packet(&mut self, from: NodeId) {
+        if !self.put_off.is_empty()
+            && self
+                .by_node
+                .get(&from)
+                .is_some_and(|outbox| self.put_off.remove(&(outbox.put_off_until, from)))
+        {
+            self.due.push(from);
+        }
     }
 
     /// All that leaves for the peer this turn, ending with the `last` messages.

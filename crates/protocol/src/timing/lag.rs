@@ -50,6 +50,13 @@ impl Timing {
         self.fence
     }
 
+    /// The least pause between packets to a peer that lags, or whose echo is late.
+    pub(crate) fn packet_pause(&self, lag: Duration, awaited: Duration, factor: f32) -> Duration {
+        let behind = lag.max(awaited.saturating_sub(self.round) / 2);
+        let excess = behind.checked_sub(self.least_lag());
+        excess.map_or(Duration::ZERO, |excess| excess.mul_f32(factor).min(self.straggler))
+    }
+
     /// The least pause between probes while either node is crowded. `lags` is the sum of theirs.
     pub(crate) fn crowded_probe_pause(&self, wanted: Duration, lags: Duration) -> Duration {
         wanted.min(self.fence).max(lags * 4).min(self.straggler)

@@ -19,9 +19,6 @@ use crate::format::body::Action;
 use crate::replica::Replicas;
 use crate::{Body, CallId};
 
-/// Every share has a place for every rider. So many of the largest also fit a bundle's bytes.
-const RIDERS_MAX: usize = 16;
-
 type Ranges = SmallVec<[GenerationId; 8]>;
 
 impl Coordinator {
@@ -35,22 +32,25 @@ impl Coordinator {
         slow.map(|(_, key)| chains.hold(context, key, &[id])).is_some()
     }
 
-    /// The call's attempt has all its parts.
+    /// The call's attempt has all its parts. It may be only the bundles that keep the key's queue short, so they stay a
+    /// decision apart for as long as that gathers several requests.
     pub(super) fn note_chain(&mut self, context: &Context, id: CallId) {
         let call = &self.calls[id];
         let Some(attempt) = call.attempt.as_ref().filter(|attempt| attempt.shares.shares.len() > 2) else {
             return;
         };
-        let waited =
-            (context.now() - attempt.started_at).saturating_sub(attempt.decided_in.saturating_mul(3));
-        for key in added_keys(&call.request).filter(|_| waited > Duration::ZERO) {
-            self.chains.set_spacing(key, waited.min(context.timing.chain_spacing_max()));
+        let took = context.now() - attempt.started_at;
+        let waited = took.saturating_sub(attempt.decided_in.saturating_mul(3));
+        let spacing = if attempt.riders.is_empty() { waited } else { waited + attempt.decided_in.min(took) };
+        for key in added_keys(&call.request).filter(|_| spacing > Duration::ZERO) {
+            self.chains.set_spacing(key, spacing.min(context.timing.chain_spacing_max()));
         }
     }
 
     /// No bundle is wide, since its rulings would then take a sync and a hop more.
     pub(super) fn plan_chains(&mut self, context: &Context) {
         while let Some((_, calls)) = self.chains.take_due(context) {
+            let riders_max = self.riders_max(context, &calls);
             let mut calls = Vec::from_iter(
                 calls.into_iter().map(|id| (ranges(&context.map, &self.calls[id].request), id)),
             );
@@ -58,7 +58,7 @@ impl Coordinator {
             let (mut riders, mut route) = (Calls::new(), Ranges::new());
             for (own, id) in calls {
                 let mut both = sorted(route.iter().chain(&own).copied());
-                if both.len() > context.limits.direct_ranges || riders.len() == RIDERS_MAX {
+                if both.len() > context.limits.direct_ranges || riders.len() == riders_max {
                     self.bundles.plan(Planned::Chain(std::mem::take(&mut riders)));
                     both = own;
                 }

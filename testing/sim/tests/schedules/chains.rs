@@ -41,6 +41,28 @@ fn exact_adds_in_two_busy_ranges_keep_up_through_a_move_that_parts_those_ranges(
     cluster.finish();
 }
 
+/// `B5-chains-lapse`. Four transfers come in the time of a decision. Bundles leave no queue, but one by one they would.
+#[test]
+fn exact_adds_stay_in_bundles_once_those_have_shortened_their_queue() {
+    let layout = plan(&[&[1, 2, 3], &[4, 5, 6], &[7, 8, 9]]);
+    let mut cluster = Script::traced(Plan { hop: ms(10), tallies: true, ..layout }, Trace::default());
+    cluster.name_timeout(ms(10_000));
+    let mut attempts_for = |transfers| {
+        let attempts = |cluster: &Script| cluster.count(Event::FastPath) + cluster.count(Event::SlowPath);
+        let before = attempts(&cluster);
+        for _ in 0..transfers {
+            cluster.write(7, vec![], ["k2", "k1", "k0"].map(|key| Operation::Add(Key::new(key), 1)).into());
+            cluster.run_for(ms(5));
+        }
+        attempts(&cluster) - before
+    };
+    let [_, attempts] = [200, 400].map(&mut attempts_for);
+    assert!((50..=110).contains(&attempts), "{attempts} attempts");
+    cluster.run_for(ms(200));
+    assert_eq!(cluster.read(1, "k0"), "600");
+    cluster.finish();
+}
+
 /// `B2-expires-in-a-chain`. The coordinator stands still while the outcome is dropped, and its range gets a generation that
 /// has no fence yet.
 #[test]

@@ -44,6 +44,7 @@ const STREAM_WINDOW_BYTES: u32 = REQUEST_BATCH_BYTES_MAX as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
 const HEADERS_BYTES_MAX: u32 = 16 << 10;
 const CALLS_PER_CONNECTION_MAX: u32 = 4096;
+const CALLS_PER_WRITE_MAX: usize = 128;
 /// What a call costs beside its headers and messages, and what a header costs beside its text.
 const CALL_BYTES: usize = 8 << 10;
 const HEADER_BYTES: usize = 128;
@@ -96,6 +97,7 @@ async fn serve_calls(socket: Socket, caller: Caller, services: Services) {
             tables.grow_to(connection.num_wired_streams());
             call
         });
+        let mut ended = calls.by_ref().ready_chunks(CALLS_PER_WRITE_MAX);
         tokio::select! {
             biased;
             () = &mut stop, if !is_closing => {
@@ -108,7 +110,8 @@ async fn serve_calls(socket: Socket, caller: Caller, services: Services) {
                 let charge = store.caller.account().charge(bytes_of(&request));
                 calls.push(serve(request, respond, &store, &services).map(|()| charge));
             }
-            Some(charge) = calls.next() => unflushed.keep(charge),
+            // The connection writes whenever it is polled, so the calls that can end do so together.
+            Some(charges) = ended.next() => charges.into_iter().for_each(|charge| unflushed.keep(charge)),
             () = &mut vanished => return,
         }
     }

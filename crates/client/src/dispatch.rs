@@ -272,7 +272,7 @@ impl Dispatcher {
         let Some(call) = self.calls.get_mut(id).filter(|call| call.is_open_on(link)) else { return };
         let code = if let Cause::Refused { code, .. } = cause { code } else { Code::Unavailable };
         let is_out_of_time =
-            code == Code::ResourceExhausted && call.has_less_left_than_it_waited(link, self.now);
+            code == Code::ResourceExhausted && call.is_out_of_time(link, self.now, self.pace.ample());
         call.open.retain(|&mut (asked, _)| asked != link);
         call.in_doubt |= in_doubt;
         call.failures += 1;

@@ -1,6 +1,6 @@
 //! One request, from when the client takes it until it has a verdict or is given up.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 use tessera_api::pb;
@@ -100,9 +100,10 @@ impl Call {
         if self.open.is_empty() { Resend::Retry } else { Resend::Hedge }
     }
 
-    /// Sent again, it would stand at the end of a line that it has no time to get through.
-    pub fn has_less_left_than_it_waited(&self, link: LinkId, now: Instant) -> bool {
-        self.open.iter().any(|&(asked, sent)| asked == link && self.request.deadline - now < now - sent)
+    /// Sent again, it would have no time to get through the same line and then be `served`.
+    pub fn is_out_of_time(&self, link: LinkId, now: Instant, served: Duration) -> bool {
+        let left = self.request.deadline - now;
+        self.open.iter().any(|&(asked, sent)| asked == link && left < now - sent + served)
     }
 
     pub fn is_open_on(&self, link: LinkId) -> bool {

@@ -87,6 +87,11 @@ impl Pace {
         self.resends[kind as usize] -= 1.0;
     }
 
+    /// Most answers take less.
+    pub fn ample(&self) -> Duration {
+        2 * self.median
+    }
+
     /// One answer that takes longer than this is late.
     pub fn hedge(&self) -> Duration {
         (4 * self.median).min(HEDGE_MAX).max(self.slow)

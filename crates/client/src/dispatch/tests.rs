@@ -276,6 +276,16 @@ fn a_refusal_near_the_deadline_is_final() {
 }
 
 #[test]
+fn a_refusal_is_final_if_most_answers_now_take_too_long() {
+    let mut world = World::new([Conduct::Answers(TIMEOUT_MS * 3 / 5), Conduct::Dead, Conduct::Dead]);
+    world.run(1, 1);
+    world.longest_wait_ms();
+    world.nodes[0].conduct = Conduct::Fails(Code::ResourceExhausted);
+    assert_eq!(world.run(1, 1)[0] + world.run(100, 0)[0], 1);
+    assert!(matches!(world.ended[..], [(_, Err(Undecided { in_doubt: false, .. }))]));
+}
+
+#[test]
 fn refused_requests_get_through_soon_after_an_overload() {
     let mut world = World::new([Conduct::Fails(Code::ResourceExhausted); 3]);
     world.run(1000, 30);

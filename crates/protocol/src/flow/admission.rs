@@ -12,7 +12,7 @@
 //! | | `attempts` | a range has no quorum that answers and is not stranded, or the quorum's packets have piled up |
 //! | | `headroom` | no quorum has room on its disks for what the attempt writes |
 //! | | `scans` | the first attempt scans, and too many scans are late at every node that would read for it |
-//! | each replica | `votes` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
+//! | each replica | `replica::refusals` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
 //! | | `bulk` | the share is medium or large, and the node's records, unstored writes, unsent results and unwritten blocks together take too much |
 //! | | `headroom` | its own disk has too little left of its reserve |
 //! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
@@ -30,7 +30,6 @@ mod queues;
 mod requests;
 mod scans;
 mod stalls;
-mod votes;
 mod weight;
 
 pub(crate) use self::attempts::{Hold, check_attempt};
@@ -40,5 +39,4 @@ pub(crate) use self::queues::{Latecomers, Served, yields_to_tallies};
 pub(crate) use self::requests::{Admission, Pass};
 pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};
 pub(crate) use self::stalls::{has_stalled, is_overdue, is_read_stuck, patience_with_read};
-pub(crate) use self::votes::{has_room_for_attempt, must_take_turns};
 pub(crate) use self::weight::Burden;

@@ -61,7 +61,7 @@ pub(crate) struct Reserve {
     medium_bytes: usize,
     draw: Draw,
     /// The winners that were taken while the node's records were full, until they are forgotten.
-    pub(super) winners: Vec<ShareId>,
+    pub winners: Vec<ShareId>,
 }
 
 impl Reserve {
@@ -86,7 +86,7 @@ impl Reserve {
     }
 
     /// Enters a share that is short of room for the next draw, and says whether it has won the last.
-    pub(super) fn is_drawn(&mut self, context: &Context, share: &Share) -> bool {
+    pub fn is_drawn(&mut self, context: &Context, share: &Share) -> bool {
         self.renew(context, period(context, share.id));
         share.route.len() > 1 && self.draw.enter(self.period, share)
     }

@@ -10,8 +10,7 @@ use tessera_model::{Key, Timestamp, Version};
 
 use crate::Timing;
 use crate::format::attempt::{Share, ShareId};
-use crate::replica::Outlook;
-use crate::slots::{Queue, Slot};
+use crate::slots::{Outlook, Queue, Slot};
 
 /// However slowly a queue moves, it has room for this many writers.
 pub(super) const WRITERS_MIN: usize = 8;

@@ -1,0 +1,68 @@
+//! What stands ahead of an attempt, for its executor and for the overload policy.
+
+use tessera_model::{Spans, Timestamp, Version};
+
+use super::{Footprint, Owner, Slot, Slots, Touch, Waiter};
+use crate::format::attempt::ShareId;
+
+/// A look at whatever one attempt may have to wait for.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlook<'a> {
+    slots: &'a Slots,
+    owner: Owner,
+    scans: &'a [(Waiter, Spans)],
+    footprint: &'a Footprint,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn new(
+        slots: &'a Slots,
+        owner: Owner,
+        scans: &'a [(Waiter, Spans)],
+        footprint: &'a Footprint,
+    ) -> Self {
+        Self { slots, owner, scans, footprint }
+    }
+
+    /// Each with how the attempt uses it.
+    pub fn cells(self) -> impl Iterator<Item = (&'a Slot, Touch)> {
+        self.footprint.touches.iter().enumerate().map(move |(cell, &touch)| {
+            self.slots.warm_ahead(self.footprint, cell);
+            (&self.slots[touch.slot], touch)
+        })
+    }
+
+    /// Those within its scans that have a queue.
+    pub fn scanned_cells(self) -> impl Iterator<Item = &'a Slot> {
+        self.slots.within(self.owner, &self.footprint.spans)
+    }
+
+    /// How many attempts with scans are lined up in the whole range.
+    pub fn scans(self) -> usize {
+        self.scans.len()
+    }
+
+    /// A scan that a writer of the cell would wait for at this place.
+    pub fn scan_ahead(self, slot: &Slot, place: Version) -> Option<ShareId> {
+        self.scans_ahead(slot, place).next()
+    }
+
+    pub fn scans_ahead(self, slot: &Slot, place: Version) -> impl Iterator<Item = ShareId> {
+        let scans = self.scans.iter().filter(move |(waiter, _)| waiter.place < place);
+        scans.filter(|(_, span)| slot.is_in(span)).map(|(waiter, _)| waiter.id())
+    }
+}
+
+/// What the overload policy asks about tallies.
+impl Slot {
+    /// Where its first waiter stands, if that is a tally and a read, or a write, conflicts with it.
+    pub fn first_tally(&self, writes: bool) -> Option<Timestamp> {
+        let first = self.queue.first().filter(|first| first.tally.is_some() && (writes || first.writes))?;
+        Some(first.place.at)
+    }
+
+    /// As [`Queue::could_pass`](super::Queue::could_pass). A row that has yet to be loaded is taken to allow it.
+    pub fn could_pass(&self, place: Version) -> bool {
+        self.row().is_none() || self.integer().is_some_and(|value| self.queue.could_pass(value, place))
+    }
+}

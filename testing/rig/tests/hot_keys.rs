@@ -32,3 +32,11 @@ fn payments_that_can_pass_each_other_are_neither_held_back_nor_asked_about() {
     let report = run(MERCHANT);
     assert!(report.totals[0].p99_ms < 130.0 && report.per_call.packets < 20.5, "{report}");
 }
+
+/// A busy key has that effect too, but a dead replica brings it about with fewer nodes.
+#[test]
+fn a_coordinator_allows_for_a_slow_network_although_no_attempt_takes_the_fast_path() {
+    let report = run("--nodes 3 --ranges 2 --cross 0 --rate 6000 --far 70 --near 70 --beat 4 \
+                      --fault silence --victims 0 --replicas 1 --at 0 --duration 8000 --warm-up 6000");
+    assert!(report.totals.iter().all(|waits| waits.failed_percent == 0.0), "{report}");
+}

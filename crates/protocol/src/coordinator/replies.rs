@@ -64,6 +64,10 @@ impl Coordinator {
                 context.note_round(took);
                 call.wake(context, id, context.timing.last_vote_wait(took));
             }
+            // The attempts of a busy key all go this way, and its coordinator may have no others.
+            Some(Milestone::Proposed) if !attempt.awaits_last_vote => {
+                context.note_round(context.now() - attempt.started_at)
+            }
             Some(Milestone::Decided(Decision::Invalid)) => match attempt.failure.take() {
                 // The client's next call would begin narrow again, and might each time use up the room that the wide one needs.
                 Some(Failure::Overloaded) if is_widened && call.attempts < ATTEMPTS_MAX => {

@@ -22,6 +22,9 @@ use crate::Meter;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
+/// A peer that was given up as silent has missed messages anyway, and catches up by cheaper means than old ones. So on its
+/// return it gets only those of this last while, which include a probe (journal/fewer-segments.md).
+const FRESH: Duration = Duration::from_millis(250);
 /// One write takes no more messages once it has this much, so that the rest can still be dropped.
 const WRITE_BYTES: usize = 1 << 20;
 
@@ -30,7 +33,7 @@ pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared
     // `None` while the peer is thought to be reachable.
     let mut backoff: Option<Duration> = None;
     let mut frames = Frames::new();
-    let mut bypass = None;
+    let (mut bypass, mut was_silent) = (None, false);
     loop {
         let end =
             match timeout(PATIENCE, dial(peer, bypass.take(), &shared)).await.unwrap_or(Err(Break::Silent)) {
@@ -38,6 +41,9 @@ pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared
                     shared.meters.add(Meter::ConnectionsOpened, 1);
                     if backoff.take().is_some() {
                         info!(peer, "reached a peer again");
+                    }
+                    if std::mem::take(&mut was_silent) {
+                        shared.outbox.drop_older_than(&link, FRESH);
                     }
                     pump(
                         stream,
@@ -60,6 +66,7 @@ pub async fn serve<R: Recipient>(link: Arc<Link<R::Message>>, shared: Arc<Shared
             bypass = Some(stream);
             continue;
         } else if let Err(reason) = end {
+            was_silent |= matches!(reason, Break::Silent);
             shared.recipient.unreachable(&link.address);
             if backoff.is_none() {
                 warn!(peer, "cannot reach a peer: {reason}");

@@ -481,6 +481,27 @@ fn a_dead_path_is_reported_although_no_receipt_is_due() {
     assert_eq!(sender.heard.recv_timeout(IDLE_MAX), Ok(Heard::Unreachable));
 }
 
+#[test]
+fn a_peer_that_wakes_after_it_was_given_up_is_sent_nothing_stale() {
+    let (sender, listener) = (End::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap().to_string().into();
+    sender.send(&address, "lost");
+    let _frozen = listener.accept().unwrap();
+    assert_eq!(sender.next(), Heard::Unreachable);
+    sender.send(&address, "stale");
+    let mut woken = listener.accept().unwrap().0;
+    std::thread::sleep(RECEIPT_DELAY);
+    woken.write_all(&greeting(PROTOCOL)).unwrap();
+    while sender.peers.shared.meters.get(crate::Meter::ConnectionsOpened) == 0 {
+        assert!(sender.heard.recv_timeout(Duration::from_millis(1)).is_err());
+    }
+    sender.send(&address, "fresh");
+    let expected = [greeting(PROTOCOL), frame(&"fresh")].concat();
+    let mut bytes = vec![0; expected.len()];
+    woken.read_exact(&mut bytes).unwrap();
+    assert_eq!(bytes, expected);
+}
+
 fn drop_all_packets(stream: &TcpStream) {
     let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
     socket2::SockRef::from(stream).attach_filter(&[drop_all]).unwrap();

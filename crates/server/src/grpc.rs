@@ -43,7 +43,9 @@ const PREFIX_BYTES: usize = 5;
 const STREAM_WINDOW_BYTES: u32 = REQUEST_BATCH_BYTES_MAX as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
 const HEADERS_BYTES_MAX: u32 = 16 << 10;
-const CALLS_PER_CONNECTION_MAX: u32 = 4096;
+/// Above what a node's window and line hold by default. Further calls would queue in their client, where no deadline is heeded
+/// and the oldest goes first.
+const CALLS_PER_CONNECTION_MAX: u32 = 8192;
 const CALLS_PER_WRITE_MAX: usize = 128;
 /// What a call costs beside its headers and messages, and what a header costs beside its text.
 const CALL_BYTES: usize = 8 << 10;
@@ -224,4 +226,12 @@ impl Call {
 fn prefix(length: usize) -> [u8; PREFIX_BYTES] {
     let [a, b, c, d] = (length as u32).to_be_bytes();
     [0, a, b, c, d]
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn one_connection_can_overfill_a_nodes_window_and_line() {
+        assert!(super::CALLS_PER_CONNECTION_MAX as usize >= 2 * tessera_protocol::Limits::default().requests);
+    }
 }

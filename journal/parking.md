@@ -47,7 +47,7 @@ A folder was taken away for 300 s, from five nodes that shared three cores with 
 
 Both audits passed. The outage itself cost no processor time that these runs show. They do not show that it costs no latency, since the cores were full, and compilers ran on them.
 **Catching up did cost transfers.** It ships 12 to 20 s of writes a second, at the priority of the protocol's threads. On cores with nothing to spare, that overloaded the nodes. A lower priority for that thread is the thing to try;
-it was not done, because the thread holds the log's lock, for which a flush waits.
+it was not done, because the thread holds the log's lock, for which a flush waits. [It now rests instead](yielding-cores.md).
 
 ## What is open
 

@@ -38,6 +38,11 @@ Five nodes and the load shared three cores of a busy host, with 300,000 accounts
 None left a deleted or overwritten marker in any file. One ended with code 10, because the killed node had missed the comparison. The load committed 1,997 a second, its slowest transfer took 190 ms,
 and afterwards all replicas agreed on 979,567 rows. There was no run without purges to compare with, and none on a large store.
 
+## A bad block
+
+A purge compacts tables that nothing else may have read for months. With four bytes of one overwritten, the node did not stop, and the command named the damage. But RocksDB refuses all work after a failed compaction,
+and the node noticed only at its next checkpoint, which on a quiet node was that of the next purge. So that failed too. A purge that meets damage now asks for a checkpoint, and the usual repair follows at once.
+
 ## What is open
 
 - Keys remain in manifests, outcomes and the bounds of ranges.

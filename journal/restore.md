@@ -47,10 +47,22 @@ That is about a microsecond a row, so the processor is the limit. A node loads a
 Five nodes ran transfers with quiet adds and bundles through ten each of moves, splits, pauses and kills. Ten moments of `backup now` and ten random ones were each restored onto three nodes and onto nine.
 All 40 had exactly the rows and versions that the receipts give, from 4,856 to 36,148. Resent transfers from before the cut were replayed, later ones ran once, and `tessera check` passed.
 
+## Why the memory rose
+
+The small archive made one range, and so kept one loader busy. The large one kept two busy, and filled their buffers for reading ahead. On one core, which has one loader, three nodes took these peaks:
+
+| rows | MiB | with tables of 64 MiB, and not 256 |
+|---|--:|--:|
+| 600,000 | 124, 110, 113 | 116, 116, 106 |
+| 6 million | 133, 144, 138 | 147, 140, 136 |
+| 20 million (2.4 GB) | 145, 143, 154 | 142, 141, 146 |
+
+So it levels off, and goes by the loaders, which are four at most. Two took 178 to 186 MiB for six million rows. We had suspected the hashes for a table's filter, but smaller tables gained nothing, and were not kept.
+Without huge pages two loaders took 132 to 139 MiB, and 93 to 95 if freed memory also went back at once, for half as much CPU again. A node serves from the same process afterwards, so neither was kept.
+
 ## What is open
 
-- Nothing ran against a distant bucket, or with more than 705 MB. A restore that is mostly slices was not timed; the library's cut made 100 MB/s of those.
-- The memory rose by half at ten times the rows, probably as the buffers for reading ahead fill. They are bounded, but no larger run shows it.
+- Nothing ran against a distant bucket, or with more than 2.4 GB. A restore that is mostly slices was not timed; the library's cut made 100 MB/s of those.
 - The command stores its plans in the archive, so one that cannot be written at all must be copied first.
 - As with any `init`, a range is lost if most of its founders die between the first map and their first sync. The nodes that have a map must then be emptied.
 - A replayed outcome names the old cluster's epoch.

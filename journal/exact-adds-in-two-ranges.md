@@ -28,3 +28,22 @@ Nine real nodes and the load shared five cores of a host whose load was over 100
 A later build gave 100% and **87%** at 3,000, with up to 18,600 refusals a second for some seconds, and then worked its backlog off. The aim is 90%. We have not tried it on a quiet machine.
 
 `schedules/chains.rs` has the same load in virtual time. Transfers over only two ranges, with exact adds to busy keys in both, gain nothing from this. Quiet adds never had the problem.
+
+## Why it still failed four runs in six
+
+The nodes' processors were full, since an attempt over several ranges took some 6 ms of them, and there were too many attempts. **Two in five carried one request.**
+Bundles shortened the key's queue, the spacing then lapsed, and requests went alone until the queue was long again. The other attempts were cut at sixteen riders, and had ten on average.
+So 3,000 a second was all that the cluster could carry, and any disturbance left a backlog.
+
+A key's bundles now stay a decision apart for as long as that gathers two requests, and are as large as any other bundle.
+These are runs at 4,000 a second on four crowded cores, taken in turn, with the share that was answered within a second after the move.
+
+| | first run | second |
+|---|--:|--:|
+| before | 61% | 17% |
+| half a decision apart | 24% | 20% |
+| a decision apart | 25% | 50% |
+| 32 riders | 47% | 25% |
+| **a decision apart, and 32 riders** | 99% | 100% |
+
+Neither change helps alone. At 3,000 a second, the build that was kept answered 100% in six runs of six, and refused nothing from four seconds after the move. Such a request now waits half a decision longer on average.

@@ -67,6 +67,19 @@ which is six times the rate of those transfers, and took 248 MB over long slices
 
 The crate adds `extra_traits` to the target's `libc`, which the build script of `librocksdb-sys` does not depend on. RocksDB is still compiled once.
 
+## A mount that goes during a write
+
+On a crowded machine, the test that takes the feed's folder away gave up waiting after it had put the folder back. The first guess was that
+[resting on crowded cores](yielding-cores.md) had starved the shipping. But `backup now` had returned, so the nodes had caught up.
+
+A writer looked for `ARCHIVE` and then stored its object. If the folder went between the two, it was made anew, and the object counted as archived
+although the returning mount hid it. That left a lasting gap. Waiting for a core only widens the window.
+To reproduce it, the folder of three nodes with a tick of 100 ms was renamed for 2 ms at a time, and for a second whenever something appeared in its place.
+Objects landed there in 3 of 299 outages before the resting was built, and in 3 of 106 with it. Both times `backup now` named a time that `export` refused, and the feed waited at the gap.
+
+A writer now looks for `ARCHIVE` again afterwards, and then for its object, since the mount may be back by then. That costs two more lookups for each object in a folder, and nothing in a bucket.
+Writing through an open handle of the folder would need no check, but the library that stores objects takes only paths.
+
 ## What is open
 
 - Nothing ran against a distant bucket or over a finished TLS handshake. At 20 ms a request, 64 at once read 3,200 heads a second. A follower needs 1,200 requests a second,

@@ -262,10 +262,52 @@ impl Archive {
     }
 
     pub(crate) fn store(&self, name: &str, content: impl Read, bytes: u64) -> Result<bool> {
-        // A folder that is no longer mounted would be made anew, on the node's own disk.
-        if self.bucket.is_folder() && !self.wait(self.bucket.has(LABEL))? {
-            return Err(Error::NoArchive { url: self.bucket.url_of("") });
+        if !self.bucket.is_folder() {
+            return self.wait(self.bucket.create(name, content, bytes));
         }
-        self.wait(self.bucket.create(name, content, bytes))
+        // A folder that is no longer mounted would be made anew, on the node's own disk.
+        self.check_mounted()?;
+        let is_new = self.wait(self.bucket.create(name, content, bytes))?;
+        // The mount may have gone meanwhile. If it is back already, it hides what was written beneath it.
+        self.check_mounted()?;
+        self.wait(self.bucket.size(name)).map(|_| is_new)
+    }
+
+    fn check_mounted(&self) -> Result<()> {
+        let has_label = self.wait(self.bucket.has(LABEL))?;
+        if has_label { Ok(()) } else { Err(Error::NoArchive { url: self.bucket.url_of("") }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, io};
+
+    use super::*;
+    use crate::Options;
+
+    /// Zeros, which do something whenever they are read.
+    struct Zeros<F>(F);
+
+    impl<F: FnMut() -> io::Result<()>> Read for Zeros<F> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0()?;
+            io::repeat(0).read(buffer)
+        }
+    }
+
+    #[test]
+    fn an_object_does_not_count_as_stored_if_the_mount_goes_while_it_is_written() {
+        let disk = tempfile::tempdir().unwrap();
+        let [mount, away] = ["archive", "away"].map(|name| disk.path().join(name));
+        let url = format!("file://{}", mount.display());
+        let archive = Archive::create(&url, ClusterId(1), Options::new(|_| true)).unwrap();
+
+        let stored = archive.store("slices/1", Zeros(|| fs::rename(&mount, &away)), 1);
+        assert!(matches!(stored, Err(Error::NoArchive { .. })), "{stored:?}");
+
+        fs::remove_dir_all(&mount).unwrap();
+        fs::rename(&away, &mount).unwrap();
+        assert!(archive.store("slices/1", io::repeat(0), 1).unwrap());
     }
 }

@@ -38,6 +38,10 @@ Three designs failed first.
   We took the joined objects for holders that repeated each other. An order now grows until it covers two to four ticks, and one goes in each tick, as in steady running.
 - **Dropping to the least size at once.** With requests of a second, the unit test shipped at 1.4 times the writes, and not 2. The size now halves or doubles.
 
+Handing an order back first lost what it said. Only one order tells what a node has shipped of a range that it has given up, so the log never learnt of that,
+and the node shipped the same slice for as long as its cores were crowded. A run with faults and moves found four of six nodes doing so, and a gap of 22.7 s at which the feed stood still.
+The measurements above had not shown it. The thread now adds the archived regions of that order to the next.
+
 ## Compaction
 
 With shipping alone mended, a run still gave up 17,684 transfers after the return. All five nodes had begun to compact just then, and took 108 µs for each transfer, as much as shipping had before.

@@ -1,7 +1,6 @@
 //! Carries out the protocol's orders, each with one object, and has the small ones joined later.
 
 use std::sync::mpsc::{Receiver, SyncSender};
-use std::thread;
 use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
@@ -13,7 +12,7 @@ use tessera_store::{Changelog, Parked, Shipment};
 use super::access::PERIOD_TICKS;
 use super::known::between;
 use super::settings::SettingsNote;
-use super::yielding::{CatchUp, Stopwatch};
+use super::yielding::{CatchUp, Rest, Stopwatch};
 use super::{Job, Link, ShippingError};
 use crate::Meter;
 
@@ -32,14 +31,12 @@ struct Shipper<'a> {
 
 pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
     let mut shipper = Shipper { link, receipts, settings: SettingsNote::default(), spans: vec![] };
-    let (mut catch_up, mut rest) = (CatchUp::new(false), Duration::ZERO);
+    let (mut catch_up, mut rest) = (CatchUp::new(false), Rest::default());
     for order in orders {
-        if !rest.is_zero() {
-            // A fresh order will leave out what other holders have shipped meanwhile.
-            thread::sleep(std::mem::take(&mut rest));
+        let Some(order) = rest.take_before(order) else {
             link.end_order(vec![], Ending::More);
             continue;
-        }
+        };
         let (order, stopwatch) = (Order { bytes: catch_up.bytes(order.bytes), ..order }, Stopwatch::start());
         let done = link.note(Job::Slices, shipper.carry_out(&order));
         let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
@@ -48,7 +45,9 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
         // A gap in the archive would be worse than slow transactions.
         let may_rest = end == Ending::More && link.with_log(Changelog::is_long) == Some(false);
         match oldest.filter(|_| may_rest) {
-            Some((from, to)) => rest = catch_up.rest_after(stopwatch.read(), between(from, to), order.tick),
+            Some((from, to)) => {
+                rest.plan(catch_up.rest_after(stopwatch.read(), between(from, to), order.tick))
+            }
             None => catch_up = CatchUp::new(end == Ending::Failed),
         }
     }

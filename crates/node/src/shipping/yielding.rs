@@ -4,8 +4,10 @@
 //! never rests. A low priority would promise it no progress, and would not spare a container's quota.
 
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use tessera_budget::waited_for_a_core;
+use tessera_protocol::backup::Order;
 
 /// A thread rests so many times as long as it has waited for a core.
 const REST_RATIO: u32 = 50;
@@ -75,8 +77,38 @@ impl CatchUp {
     }
 }
 
+/// The rest between two orders.
+#[derive(Default)]
+pub struct Rest {
+    due: Duration,
+    handed_back: Option<Order>,
+}
+
+impl Rest {
+    pub fn plan(&mut self, length: Duration) {
+        self.due = length;
+    }
+
+    /// Gives the order to carry out. After a rest it gives none, since a fresh one will leave out what others have shipped meanwhile.
+    pub fn take_before(&mut self, mut order: Order) -> Option<Order> {
+        // Only one order tells what was shipped of a range that the node has given up, and the log must learn of that.
+        if let Some(earlier) = self.handed_back.take().filter(|earlier| earlier.archive == order.archive) {
+            earlier.archived.iter().for_each(|region| order.archived.add(&region));
+        }
+        if self.due.is_zero() {
+            return Some(order);
+        }
+        thread::sleep(mem::take(&mut self.due));
+        self.handed_back = Some(order);
+        None
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use tessera_model::{Epoch, Span, Timestamp};
+    use tessera_protocol::backup::{Region, Regions};
+
     use super::*;
 
     const ORDER_BYTES: u64 = 32 << 20;
@@ -100,6 +132,27 @@ mod tests {
             longest = longest.max(worked);
         }
         (shipped / elapsed, longest)
+    }
+
+    #[test]
+    fn what_an_order_calls_archived_outlasts_a_rest_but_not_its_archive() {
+        let order = |archive, from, to| Order {
+            archive: Epoch(archive),
+            tick: Duration::from_secs(1),
+            archived: Regions::from_iter([Region {
+                span: Span::data(),
+                times: Timestamp(from)..Timestamp(to),
+            }]),
+            left_to_others: Regions::default(),
+            bytes: ORDER_BYTES,
+        };
+        for (next_archive, known_from) in [(1, 10), (2, 20)] {
+            let mut rest = Rest::default();
+            rest.plan(Duration::from_nanos(1));
+            assert!(rest.take_before(order(1, 10, 20)).is_none());
+            let next = rest.take_before(order(next_archive, 20, 30)).unwrap();
+            assert_eq!(next.archived, order(next_archive, known_from, 30).archived);
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@
 usage: write_folders.py BINARY ARCHIVE.tar.gz
 
 The nodes are killed under load, while a range is moving, a replica has lost rows to a bad block, and a
-node refills after it has set its disk aside. The map has the seal of a removed node.
+node refills after it has set its disk aside. The map has the secret of a removal.
 crates/tessera/tests/commands/old_folders.rs opens the archive, on the same ports.
 """
 

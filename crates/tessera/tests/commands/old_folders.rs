@@ -1,4 +1,4 @@
-//! Data folders that the last release of cluster version 7 wrote, by `scripts/upgrade/write_folders.py`.
+//! Data folders that a release of each cluster version wrote, by `scripts/upgrade/write_folders.py`.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -23,12 +23,12 @@ struct Unpacked {
 }
 
 impl Unpacked {
-    fn new() -> Self {
+    fn new(version: u64) -> Self {
         let _claim = eventually("the ports are free", || TcpListener::bind(("127.0.0.1", PORTS[0] - 1)).ok());
         let folder = TempDir::new().unwrap();
         let path = folder.path().display().to_string();
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/formats/samples/folders-v7.tar.gz");
-        shell(&format!("tar -xzf '{archive}' -C {path}"));
+        let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/formats/samples");
+        shell(&format!("tar -xzf '{samples}/folders-v{version}.tar.gz' -C {path}"));
         let nodes = (1..=PORTS.len()).map(|number| format!("node n{number} --host 127.0.0.1"));
         for line in ["ca".into(), "admin admin".into()].into_iter().chain(nodes) {
             tessera(&format!("cert {line} --dir {path}/certs")).succeeds();
@@ -86,14 +86,22 @@ impl Unpacked {
 }
 
 #[test]
-fn the_folders_of_version_7_open_whole_and_can_be_finalized() {
-    let cluster = Unpacked::new();
+fn the_folders_of_each_version_open_whole_and_can_be_finalized() {
+    open_whole_and_finalize(7);
+    open_whole_and_finalize(8);
+}
+
+fn open_whole_and_finalize(version: u64) {
+    let cluster = Unpacked::new(version);
     let facts: Value =
         serde_json::from_slice(&fs::read(format!("{}/facts.json", cluster.path)).unwrap()).unwrap();
     // Alone it can write no epoch.
     let mut nodes = vec![cluster.start(1)];
     let status = cluster.json("status");
-    assert_eq!((&status["map_hash"], status["cluster_version"].as_u64()), (&facts["map_hash"], Some(7)));
+    assert_eq!(
+        (&status["map_hash"], status["cluster_version"].as_u64()),
+        (&facts["map_hash"], Some(version))
+    );
     assert!(status["moves"][0].is_object());
     nodes.extend((2..=5).map(|number| cluster.start(number)));
 

@@ -61,6 +61,9 @@ Each row adds one change, on a second set of machines, with Zipf and four millio
 
 At 180,000/s the last but one gave up 25,855 transfers. Pinning stays off, since a node cannot see who shares its cores.
 
+**The second change brought a bug**, which three of 25,000 seeds found. On a commit, the coordinator worked out again when the attempt's first timer was due. If the round had grown meanwhile, that timer came early and was taken for stale.
+A call without delegates then had no timer left, and hung for good if a message was also lost. The attempt now keeps the time. Setting a second timer would have mended it too, at a cost to most commits.
+
 **What did not help.** A higher priority for the protocol thread, or the batch policy for all others, left the p99 at 444 and 1,155 ms, against 346 pinned and an endless one with neither.
 Those four runs followed one another on one cluster, which grew slower as its data grew, so they show little.
 

@@ -97,8 +97,7 @@ impl Coordinator {
                 attempt.committed_at = Some(at);
                 let riders = std::mem::take(&mut attempt.riders);
                 // The timer for the last vote would have those probed whose parts are only now due.
-                let first_look = (attempt.started_at + context.timing.vote_patience()).min(call.deadline);
-                call.due = call.due.max(first_look);
+                call.due = call.due.max(attempt.first_look);
                 let took = context.now() - attempt.started_at;
                 attempt.decided_in = took;
                 let spacing = context.timing.star_spacing(took);

@@ -142,3 +142,20 @@ fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_lag() {
     });
     assert!(refused[..2] == [0, 0] && (20..150).contains(&refused[2]), "{refused:?}");
 }
+
+/// Each attempt's votes lengthen the measured round, and so the coordinator's patience, after its timer was set.
+#[test]
+fn a_call_keeps_its_timer_while_rounds_grow_longer() {
+    let mut cluster = cluster(&RANGES);
+    cluster.delay(COORDINATOR, ms(30));
+    while cluster.node(COORDINATOR).usual_round() < ms(20) {
+        cluster.commit(COORDINATOR, &["k0", "k1"]);
+    }
+    let loss = cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Confirm)));
+    let read = cluster.get(COORDINATOR, &["k0", "k1"]);
+    cluster.run_for(ms(200));
+    assert_eq!(cluster.reply(read), None);
+    cluster.lift(loss);
+    assert!(cluster.await_reply(read).is_ok());
+    cluster.finish();
+}

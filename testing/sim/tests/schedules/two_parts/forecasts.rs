@@ -99,7 +99,9 @@ fn with_lanes_a_seconder_that_has_missed_an_earlier_payment_confirms_no_overdraf
 /// The coordinator's own vote is so late that it asks again, and by then it has announced the first payment.
 #[test]
 fn a_share_that_is_sent_again_vouches_for_no_forecast() {
-    for head_start in (1..=12).map(|steps| Duration::from_micros(50 * steps)) {
+    let head_starts = (1..=12).map(|steps| Duration::from_micros(50 * steps));
+    // Some stall must end after the share is sent again, and before the first payment is recovered.
+    for (head_start, stall) in head_starts.flat_map(|it| [80, 90].map(|stall| (it, ms(stall)))) {
         let mut cluster = with_a_wrong_balance_on(1);
         let calls = pay_twice_behind_the_seconders_back(&mut cluster, head_start);
         let seconder = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
@@ -108,12 +110,15 @@ fn a_share_that_is_sent_again_vouches_for_no_forecast() {
         });
         // That is half a sync.
         cluster.run_for(Duration::from_micros(100));
-        cluster.stall_journal(1, ms(90));
-        // Any lost packet has the share sent again at the first timeout.
-        let loss = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (3, 1));
+        cluster.stall_journal(1, stall);
+        // Any lost packet has the share sent again. The first payment keeps its accept, or it would be recovered as invalid.
+        let loss = cluster.discard(|parcel| {
+            (parcel.from.0, parcel.to.0) == (3, 1)
+                && !parcel.envelope.messages().any(|it| matches!(it, Message::Share(_, ToShare::Accept(..))))
+        });
         cluster.run_for(ms(5));
         cluster.lift(loss);
-        cluster.run_for(ms(90));
+        cluster.run_for(stall);
         cluster.lift(seconder);
         cluster.run_for(ms(50));
         assert_no_overdraft(&mut cluster, calls);

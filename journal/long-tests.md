@@ -6,6 +6,7 @@
 |---|---|---|
 | reproductions of fixed bugs | `dab16dd6` | 114 of 116 behaved rightly |
 | the same | `12c09cd2` | 113 of 116 |
+| those of `answers`, `health`, `moves`, `old-disks` and `stalls`, and `small-appends…` | `e134cdac` | 60 of 61. The time for the run ended during `a-burst-on-hot-accounts-never-ends`, which has no verdict |
 | mutants, with `--quick` | `e22f371e` | 710 of 721 were caught as they should be, and the rest are now |
 | the same | `12c09cd2` | 728 of 730, and the other two are now |
 | exploration | `dab16dd6` and `12c09cd2` | all 472,464 schedules passed |

@@ -111,3 +111,28 @@ On 120 servers of four cores, 300,000 Zipf transfers a second took 5.2 letters e
 
 7. Now that a lagging node catches up, does the peak hold through a power cut, a drain and a stalled disk? If not, which of the three gives transfers up? One machine cannot cut the power of a node or cap its disk while 29 others keep their own processors.
 8. On one machine, the first touch of a fresh page stops the protocol thread for up to 10 ms. Is that part of the tail on separate machines too?
+
+**The first try answered neither.** By mistake it ran `0006590b` with one protocol thread. The host took 15% of one server, which fell half a second behind, and its fellow then had every hot range on the slow path.
+That began before any fault, and gave up 499,788 transfers in 70 s. Keeping freed pages left the p50 at 83 ms against 81, and the same slow server spoiled its p99.
+
+The second try had [the reserve of pages](fresh-pages.md), [fewer turns](fewer-turns.md), [longer patiences](small-servers.md) and [larger turns](hot-keys-among-many-nodes.md) together.
+These are single runs of 15 s at 150,000/s, on four million accounts, each on a fresh cluster whose hottest range lay on two servers that could not keep up.
+
+| | p50 | p99 | given up |
+|---|--:|--:|--:|
+| `dab16dd6` | 67 | endless | 27,178 |
+| the four changes | 63 | 1,901 | 4,758 |
+| and `--gather 2ms` | 57 | 885 | 32 |
+
+One pair is too little to change a default, and shorter rests cost 29% more packets, so `--gather` stays. Once the autopilot had acted, the three faults gave up nothing, at a p99 of 344 ms.
+
+9. With those changes, do 120 servers carry 600,000 a second, and what do 249 small ones carry? We ran both twice, so that the first runs could lead to fixes. This question repeats the sixth, and was written down after those runs.
+
+On 249 servers the first load made every node connect to every other at once, and 6,400 connections timed out within twenty seconds. So the last run began gently.
+We lost the first try's metrics by fetching the generators' logs together with the servers'. The feared regression on 36 small servers is gone: they commit 37,228 a second, with 256 clients each.
+
+On 120 servers, [the two last fixes](hot-keys-among-many-nodes.md) **showed no gain**. At 300,000/s the hottest account committed 11,678 a second, against 20,030 before them.
+The machines, the number of accounts and the timeout all differed. That build also had a bug that could lose a call's timer where rounds are long, and we did not run the fix there.
+
+**With 40 million accounts the p99 on thirty servers was worse than before,** 426 ms against 232, although the p50 fell from 79 to 50. These were other machines again.
+The first minute went bad in its last ten seconds, as compaction rose from 70 to 235 MB/s in all and the autopilot copied 60 to 90 MB/s. We have not shown that those are the cause.

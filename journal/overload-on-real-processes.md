@@ -70,3 +70,16 @@ No transfer was given up. After the nodes' return every balance but the hot one 
 | its memory, MiB | 475; 707; 859; 965; 1,161 | 471; 731; 833; 996; 1,190 |
 
 So the doubt costs neither time nor memory. Memory was **not flat in either**, presumably since the store's buffers were still filling. [Exact adds](bug-hot-account-in-doubt.md) were not run, and still spread the wait.
+
+## Again, on a quiet host
+
+These are single runs of `12c09cd2`, which has all three changes. The nodes of *range* now had two cores, and the generator six. Every audit that ended was clean.
+
+| | best rate | answered in time | p50 and p99 before | 2 s after | 8 s after |
+|---|--:|--:|--:|--:|--:|
+| range, quiet adds, 150 ms | 45,064 | **55%** | 11, 27 | 11, 23 | 9, 17 |
+| cluster, plain, 10 s | 14,689 | **79%** | 22, 47 | **over half unanswered** | 10, 22 |
+
+The generator sent on time in the first row, so **its lateness was not the whole cause** of that miss. The same row with exact adds printed nothing within its 130 s, and we do not know why.
+
+Two runs with pauses refused 19,885 and 0, at a p99 of 1,475 and 186 ms. Their controls refused 32,174 and 4,858, at 999 and 795 ms. So that aim is still neither shown nor refuted.

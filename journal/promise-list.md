@@ -128,4 +128,21 @@ Sources: **requirements** (what Tessera was commissioned to do), **user** (what 
 | 87 | `tessera trace` says truly where a request's time went. | tracing | A delay that is put down to the wrong stage or node. |
 | 88 | Once `tessera purge` succeeds, the values that were deleted before it are in no file of any node. It changes no row. | runbook | Such a value in a data folder; a breach of 1 to 10 during a purge. |
 
-The check does not yet test 83 to 88.
+## Further promises of the shorter manual
+
+A reading of the manual at `7e31c68f` found these. Only the project's own tests try them, apart from what the last column says.
+
+| # | promise | source | what proves it broken | tried independently |
+|--:|---|---|---|---|
+| 89 | `backup prune` deletes nothing that a time within `--keep` needs. | backup | Such a time that cannot be exported. | no |
+| 90 | Transactions never wait for the archive, and no consumer slows a payment. | backup, guide | A trial of 10 that fails while the archive is away. | as part of 72 |
+| 91 | `import FILE` takes an export's lines in any order, and an export can be resumed after any key. | backup | A row that differs. | no |
+| 92 | Once `node remove --stolen` has ended, no member trusts that key. It gives up no disk that a range needs. | security, fault model | A member that serves the key; a range that has lost its majority. | no |
+| 93 | A machine that is restored with its memory ends, if its hypervisor reports that. | fault model | A vote after the restore. | no |
+| 94 | Nodes that meet across a fork of the map stop, and raise an alarm. | P6 | One that serves on. | no |
+| 95 | A node can change its zone or its address, and all may move at once. | operations | A breach of 1 to 12 after the documented steps. | no |
+| 96 | The Rust, Go, Java and asyncio clients keep 33 to 35, also behind a load balancer. | guide, P14 | As there. | Rust, through `tessera txn` |
+| 97 | A wrong row that nothing uses is found within a week, and that of a hot key within minutes. | fault model, P12 | One that outlasts `--compare-all` or `--compare-hot`. | no |
+
+The manual limits three earlier promises further. Promise 10 does not hold with three replicas when one machine loses power while another replica is absent, until an operator speaks; the checks count those words.
+Promise 60 does not hold when no second replica can evaluate. Promise 76 needs the system range, or all fellow replicas.

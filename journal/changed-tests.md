@@ -1050,3 +1050,25 @@ The reader wrote none of these changes. The additions are the reader's.
 | The scripts of `d6817fd9` wait five seconds before they write. Their first draft was never committed, and is known only from [its note](clean-stops.md) | **As strict** about halts and lost writes: all fail if a start that lost the token halts ranges, apart from the one that expects a halt. The draft was wrong to rule out a refusal, which promise 7 allows. But the wait was **looser** about progress, since it would hide five seconds of refusals. A new script writes at the instant of readiness, allows only refusals for overload, and demands a commit within a second. Today its first write is refused, and its second commits 50 ms later. The script that expects a halt now also demands that none came before the witness returned |
 | `94b49ddf` drops the accounts from the story of a longer round | **As strict.** Its assertions stay, and `L-stale-timing` fails on the one about bypassed delegates. It now also asserts that a turn has forked before the links slow down |
 | `d2624fda` reads the alerts from another page | **As strict.** The list is compared in the same way, and every metric that the page names is still looked for. The page must now also mark exactly the alerts that page |
+
+## From `b5760a95` to `12c09cd2`
+
+The reader wrote none of these changes, and judged them by reading every commit. No assertion about an answer or a lost write was weakened. The three rows marked † were not on their authors' list.
+
+| change | verdict |
+|---|---|
+| `4fc6f35e`, the ring's unit test | **As strict** about contents, and **stricter** about memory, since it bounds capacity and counts spare pieces |
+| `ff96554d`, two scripts of forecasts | **Stricter.** The assertions stay, and each script now has a mutant that it must fail |
+| `e22f371e`, a hang is told by CPU time | **As strict** for an endless loop. A seed that blocks now stalls the campaign without being named, but it cannot pass |
+| `67fc52d6` †, the simulator gives a turn's last sync after its work | **As strict.** It applies only with lanes, so no seed has a node of one lane take a sync during a turn, as real ones do |
+| `cb4f9ce1` †, the gauge of rounds expects 159 ms in place of 39 | **As strict.** The product's cap was raised fourfold, and the test still pins it. The rig's two older tests keep their settings |
+| `6f65ffb3`, two reproductions | **As strict.** Only the staging and a message changed, and a run that is not staged still gives no verdict |
+| `b96af458`, `rollback.rs`, `readiness.rs` and the script's other folder | **As strict.** The assertions stay. A stalled disk is still reported at 1,100 ms, though now after a request |
+| `b96af458`, `cuts/logs.rs` | **As strict** about the gap, but **narrower:** it now keeps out a dispute before the halt. The reader knows of no script that resumes such a range under a backup. That takes an old disk that was wrongly trusted, which is outside the fault model |
+| `626b9b60`, messages of any size | **As strict** about order and contents. With the clocks stopped, receipts and timeouts play no part in it, and other tests have those |
+| `0266a284`, the homecoming | **Stricter.** The excuse of `27ff4a2e` is gone |
+| `c3ef2364`, a copy is interrupted twice in place of four times | **As strict.** The same balance is demanded, with no copy abandoned, and its mutant still names it |
+| `efc24911`, quick mutants | **As strict** for each mutant, which must still be caught, and by every test that it names. `--quick` no longer shows that the unnamed scripts pass, which the test suite does |
+| `68d0704b`, and `f2a5a795` † | **Stricter** scripts, by two cases, two assertions and one script. Six mutants name other tests or fewer, and each must still be caught. So `nobody_who_comes_next_waits` no longer notices `hold-flush` or `hold-probe`, nor `holds_up_no_writer` its mutant. Those rules concern only speed |
+| `31cb605a`, scripted nodes answer streams | **Stricter,** by five tests and one more driver of the conformance suite |
+| `5b05d58e`, the check of every map | **Stricter.** No set may have one node's name twice |

@@ -1051,14 +1051,14 @@ The reader wrote none of these changes. The additions are the reader's.
 | `94b49ddf` drops the accounts from the story of a longer round | **As strict.** Its assertions stay, and `L-stale-timing` fails on the one about bypassed delegates. It now also asserts that a turn has forked before the links slow down |
 | `d2624fda` reads the alerts from another page | **As strict.** The list is compared in the same way, and every metric that the page names is still looked for. The page must now also mark exactly the alerts that page |
 
-## From `b5760a95` to `12c09cd2`
+## From `b5760a95` to `004f04e2`
 
-The reader wrote none of these changes, and judged them by reading every commit. No assertion about an answer or a lost write was weakened. The three rows marked † were not on their authors' list.
+The reader wrote none of these changes, and judged them by reading every commit. No assertion about an answer or a lost write was weakened. The changes marked † were not on their authors' list.
 
 | change | verdict |
 |---|---|
 | `4fc6f35e`, the ring's unit test | **As strict** about contents, and **stricter** about memory, since it bounds capacity and counts spare pieces |
-| `ff96554d`, two scripts of forecasts | **Stricter.** The assertions stay, and each script now has a mutant that it must fail |
+| `ff96554d`, two scripts of forecasts | **As strict.** The assertions stay. On `12c09cd2` one of them again passed in spite of `W4-resent` |
 | `e22f371e`, a hang is told by CPU time | **As strict** for an endless loop. A seed that blocks now stalls the campaign without being named, but it cannot pass |
 | `67fc52d6` †, the simulator gives a turn's last sync after its work | **As strict.** It applies only with lanes, so no seed has a node of one lane take a sync during a turn, as real ones do |
 | `cb4f9ce1` †, the gauge of rounds expects 159 ms in place of 39 | **As strict.** The product's cap was raised fourfold, and the test still pins it. The rig's two older tests keep their settings |
@@ -1072,3 +1072,7 @@ The reader wrote none of these changes, and judged them by reading every commit.
 | `68d0704b`, and `f2a5a795` † | **Stricter** scripts, by two cases, two assertions and one script. Six mutants name other tests or fewer, and each must still be caught. So `nobody_who_comes_next_waits` no longer notices `hold-flush` or `hold-probe`, nor `holds_up_no_writer` its mutant. Those rules concern only speed |
 | `31cb605a`, scripted nodes answer streams | **Stricter,** by five tests and one more driver of the conformance suite |
 | `5b05d58e`, the check of every map | **Stricter.** No set may have one node's name twice |
+| `09d00a2d` †, the opening of accounts | **Stricter,** by assertions about the notes. Nothing was taken out |
+| `dabf80b2`, `late_words.rs` | **Stricter.** It now waits for the meeting that it had only assumed, and every later step stays |
+| `6b5089c6` †, old folders | **Stricter.** Version 7 is tested as before, and version 8 in the same way |
+| `004f04e2`, a share that is sent again | **Stricter.** It has twice the cases and the same assertion. Its loss now spares the rival's accept, so that an overdraft is possible. Nothing in the script asserts that it gets there, so only `W4-resent` would show another drift. `hold-probe` names a third script, which is not about it |

@@ -11,6 +11,82 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on four to eight cores that they often shared with each other.
 
+## e134cdac, and three builds before it
+
+These builds add the last speed work. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was 60 to 250.
+**On e134cdac the long form of the unchanged check held, and so did the check for version 8, an upgrade and the power cuts.** Promise 83 is broken as it was written, and the manual now promises less.
+The build before it, 12c09cd2, had two new bugs that stopped requests and the archive. No run showed a lost write or a wrong answer, and no log had a panic.
+
+### What was added
+
+[The patch](promise-check-for-version-8.patch) now tries promises 83 to 88. Four of them have small clusters of their own, with audited transfers throughout.
+
+| promise | fault | judgement |
+|---|---|---|
+| 83, moves by hand | They leave one zone uneven, and in a second cluster two. Balancing runs for 90 s, and a node is killed | It must move something, and take no range back |
+| 84, revocations and roles | A name is revoked under load while a node is down. All nodes crash, and an earlier time is restored | Every node and feed server refuses the name. `watch` and `feed` reach no row, and a consumer gets only its keys |
+| 85, parked logs | One range has no majority, while its last holder takes more writes than its disk could hold, and is killed twice | Files were parked, there is no gap, and the feed and an export are whole |
+| 86, imports | One is made under load, and one at rest while a node is killed | The first stores nothing. The second has the rows and versions of the final read |
+| 87, traces | Two of three disks take 800 ms for a sync | The stages add up, the wait is put down to votes, and only those disks are blamed |
+| 88, purges | They run and are interrupted among the faults, and then in the whole cluster | After a success, no file has the erased values. The search must first have found one |
+
+### The runs
+
+| build | run | seed | calls | faults | words of an operator | verdict |
+|---|---|---|--:|--:|--:|---|
+| dab16dd6 | all, with the upgrade and three replicas, for 7 minutes at 80 | 659021203 | 240,187 | 98 | 1 | All 71 held. |
+| dab16dd6 | all, with three replicas, for 6 minutes at 70 | 880071473 | 208,799 | 64 | 3 | All 74 held. |
+| b8c9a93c | the same, for 9 minutes at 80 | 695726883 | 299,387 | 105 | 1 | All 74 held. |
+| b8c9a93c | with the upgrade, for 7 minutes at 60 | 739012102 | 232,817 | 96 | 1 | All 72 held. |
+| 12c09cd2 | with the upgrade, and three and five replicas, for 10 minutes at 120 | 478846382 | 1,069,180 | 160 | 2 | **28, 73 and 88 broken.** The other 70 held. |
+| 12c09cd2 | the unchanged check, long | 735043570 | | | | Ended by hand after 23 minutes, for the next build. No trial had failed, and it was not judged. |
+| e134cdac | the run that had failed | 478846382 | 979,601 | 203 | 4 | 55, 57 and 62 failed by the check's mistake. The other 71 held, with 28, 73 and 88. |
+| e134cdac | its cluster of five replicas, with that mended | 478846382 | 521,561 | 90 | 2 | All 71 held. `finalize` was tried too early twice, and refused. |
+| e134cdac | all, with three and five replicas and three lanes, for 14 minutes at 120 | 483489959 | 1,263,887 | 285 | 6 | All 74 held. |
+| e134cdac | the unchanged check, long | 1045786815 | 3,047,776 | 405 | 15 | All 44 held. The longest trial took 17 s. |
+
+An upgrade begins on `83d66be6`, and goes up, back and up again before it is finalized. Every run of the check for version 8 ended with a restore, during which a founder lost power.
+The last two runs also had the rollback and the nearly full disk, which held.
+
+| build | small clusters | seed | verdict |
+|---|---|---|---|
+| dab16dd6 | the first draft | 749750505 | 84 held. 87 failed by the check's mistake, 83 was not staged, and 85 was cut short by a limit on the whole run's time. |
+| dab16dd6 | 83, 85 and 87 | 749750505 | **83 broken** with two zones. The rest held. |
+| 12c09cd2 | all | 190838720 | 87 got no verdict. The rest held. |
+| dab16dd6, 12c09cd2 | 87, and the archive's catching up with former ranges | 4711 | 87 held on both. The feed caught up in 3 s on the first, and **not in a minute** on the second. With the fix it took 7 s. |
+| e134cdac | all | 162600723 | **83 broken** with two zones. The rest held. |
+
+| build | power cuts | seeds | cuts | verdict |
+|---|---|---|---|---|
+| 12c09cd2 | ext4, without and with a volatile cache | 57850743, 532013877 | 33, 37 | Held. The control without syncs failed, as it must. `mkfs.xfs` was not yet installed. |
+| e134cdac | ext4, likewise | 573471743, 17274514 | 31, 31 | Held. |
+| e134cdac | xfs, likewise | 65984283, 229403966 | 31, 14 | Held. |
+
+### What was broken
+
+| promises | what happened | cause |
+|---|---|---|
+| 28, at 12c09cd2 | Seven of thirteen nodes never answered a few requests. Those that were traced were scans of keys under quiet adds. | Since cb4f9ce1 a coordinator's patience goes by the measured round. A commit worked out the time of the call's first timer again, and if the round had grown, that timer came too early and was dropped. The call then had no resend and no deadline. e134cdac keeps the time. |
+| 73 and 88, at 12c09cd2 | The feed stood still for minutes while `status` showed a lag of 3 s, and purges waited for the change logs. Four nodes stored the same slice every second. The archive was whole once the load had stopped. | Since f0574b26 a node that rested on crowded cores dropped its next order. Only that order told the log what had been shipped of a range that the node no longer held. 8f7f6de8 carries that over. |
+| 83 | Balancing undid a move by hand within 90 s. | A range remembers only its latest move. So the move of another of its replicas ends the protection. It is not fixed. |
+| 55, 57 and 62, once | `finalize` succeeded while one node ran the older release. | The check's mistake. It had disowned that node 1.6 s before, so it was no member, and the judge took the next 24 s for version 7. With the true time added to the record, 55 and 57 held. The step now waits until the node is a member. |
+| 87, once | A trace was longer than the client's wait. | The check's mistake. It was that of the client's resend. The trial now makes one plain call. |
+| 87, no verdict | The call ended as unknown after 5 s, and the trial crashed. | Promise 7 allows that. On such disks 5 of 90 calls got no verdict, against 3 of 90 on dab16dd6. The trial now judges that call's trace too. |
+
+Someone else read the corrections for `finalize` and for the call without a verdict. They found the first as strict, and the second looser than the crash that it replaces.
+
+### What reading found
+
+The same person read every commit to the product from b5760a95 on, and **missed both bugs.** The first lay in a line that its commit did not touch, and the commit had been passed as a mere change of timing.
+When a constant becomes a measured value, every place that works it out twice needs a look. The two runs of b8c9a93c had that bug too, at a lower load, and did not show it.
+
+No seed reaches the pacing of packets, which begins at 64 nodes. With that limit set to one, 3,200 seeds from 771300000 on passed.
+
+### What was not tested
+
+Promises 32, 44 and 47 to 53 were not tried on these builds, and neither were S3 and most of [89 to 97](promise-list.md). Only one purge succeeded among faults, so 88 rests on those in a whole cluster.
+No broken build was tried against 84 to 87, or against the search for purged values.
+
 ## 3e0f6add, and two builds just before it
 
 These builds add stars, forecasts, the token of a clean stop, restores, the feed's server and placement by load. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was 30 to 120.

@@ -19,15 +19,16 @@ from pathlib import Path
 from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
-LAST_OF_VERSION_7 = "83d66be6"
+# The last commit of each older cluster version.
+RELEASES = {7: "83d66be6", 8: "9552655c"}
 STALL_MS_MAX = 250
 NAMES = ["n1", "n2", "n3", "n4", "n5"]
 
 
-def build_old() -> Path:
-    source = ROOT / "target" / LAST_OF_VERSION_7
+def build_old(commit: str) -> Path:
+    source = ROOT / "target" / commit
     if not source.exists():
-        tree = subprocess.check_output(["git", "archive", LAST_OF_VERSION_7], cwd=ROOT)
+        tree = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
         with tarfile.open(fileobj=io.BytesIO(tree)) as packed:
             packed.extractall(source)
     build = "cargo build --release --locked -p tessera --target-dir target"
@@ -71,12 +72,13 @@ def check_refusals(cluster: Cluster, old: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", nargs="?", type=Path, help="the older binary (default: built from git)")
+    parser.add_argument("--version", type=int, choices=RELEASES, default=8, help="the one to build from git")
     parser.add_argument("--new", type=Path, default=ROOT / "target/release/tessera")
     parser.add_argument("--rate", type=int, default=2000, help="transfers a second")
     parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--base-port", type=int, default=7401)
     options = parser.parse_args()
-    old, new = (options.old or build_old()).resolve(), options.new.resolve()
+    old, new = (options.old or build_old(RELEASES[options.version])).resolve(), options.new.resolve()
 
     with temporary_cluster(old, len(NAMES), options.base_port) as cluster:
         for name in NAMES:

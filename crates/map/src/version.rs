@@ -15,15 +15,16 @@ use crate::{ArchiveSetting, Map, Refusal, Restored, Revoked};
 pub enum ClusterVersion {
     V7 = 7,
     V8 = 8,
+    V9 = 9,
 }
 
 impl ClusterVersion {
     /// The newest that this build knows, at which new clusters begin.
-    pub const NEWEST: Self = Self::V8;
+    pub const NEWEST: Self = Self::V9;
     pub const OLDEST: Self = Self::V7;
 
     pub fn numbered(number: u32) -> Option<Self> {
-        [Self::V7, Self::V8].into_iter().find(|version| version.number() == number)
+        [Self::V7, Self::V8, Self::V9].into_iter().find(|version| version.number() == number)
     }
 
     pub const fn number(self) -> u32 {
@@ -47,6 +48,8 @@ pub(crate) struct Extension {
     pub restored: Option<Arc<Restored>>,
     /// Empty before version 8.
     pub revoked: Revoked,
+    /// Never without `v8`.
+    pub v9: Option<V9>,
 }
 
 /// What version 8 adds to the header.
@@ -67,6 +70,19 @@ impl V8 {
     }
 }
 
+/// What version 9 adds to the header.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct V9 {
+    /// The first epoch of this version.
+    pub since: Epoch,
+}
+
+impl V9 {
+    pub fn since(since: Epoch) -> Self {
+        Self { since }
+    }
+}
+
 /// The first two variants have the bytes of an `Option<Epoch>`, which is all that version 7 reads in this place.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
@@ -75,6 +91,7 @@ enum Encoded {
     V8(Option<Epoch>, V8),
     V8Restored(Option<Epoch>, V8, Arc<Restored>),
     V8Revoked(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked),
+    V9(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked, V9),
 }
 
 impl From<Encoded> for Extension {
@@ -87,18 +104,24 @@ impl From<Encoded> for Extension {
             Encoded::V8Revoked(rezoned, v8, restored, revoked) => {
                 (rezoned, Some(v8), restored, Some(revoked))
             }
+            Encoded::V9(rezoned, v8, restored, revoked, v9) => {
+                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9) };
+            }
         };
-        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default() }
+        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default(), v9: None }
     }
 }
 
 impl From<Extension> for Encoded {
-    fn from(Extension { rezoned, v8, restored, revoked }: Extension) -> Self {
-        match (v8, restored) {
-            (Some(v8), restored) if !revoked.is_empty() => Self::V8Revoked(rezoned, v8, restored, revoked),
-            (Some(v8), Some(restored)) => Self::V8Restored(rezoned, v8, restored),
-            (Some(v8), None) => Self::V8(rezoned, v8),
-            (None, _) => rezoned.map_or(Self::V7, Self::V7Rezoned),
+    fn from(Extension { rezoned, v8, restored, revoked, v9 }: Extension) -> Self {
+        match (v8, restored, v9) {
+            (Some(v8), restored, Some(v9)) => Self::V9(rezoned, v8, restored, revoked, v9),
+            (Some(v8), restored, None) if !revoked.is_empty() => {
+                Self::V8Revoked(rezoned, v8, restored, revoked)
+            }
+            (Some(v8), Some(restored), None) => Self::V8Restored(rezoned, v8, restored),
+            (Some(v8), None, None) => Self::V8(rezoned, v8),
+            (None, ..) => rezoned.map_or(Self::V7, Self::V7Rezoned),
         }
     }
 }
@@ -120,15 +143,18 @@ impl Map {
     pub fn beginning_at(mut self, version: ClusterVersion) -> Self {
         assert_eq!(self.epoch(), Epoch(1), "no cluster goes back to an older version");
         self.header.extension.v8.take_if(|_| version < ClusterVersion::V8);
+        self.header.extension.v9.take_if(|_| version < ClusterVersion::V9);
         self
     }
 
-    /// Makes the epoch that is being drafted the first of the version.
+    /// Makes the epoch that is being drafted the first of the version, and of any that it skips.
     pub(crate) fn finalize(&mut self, version: u32, last_node: NodeId) -> Result<(), Refusal> {
         let newer = ClusterVersion::numbered(version).filter(|&version| version > self.version());
-        match newer.filter(|_| last_node == self.last_node()) {
-            Some(ClusterVersion::V8) => self.header.extension.v8 = Some(V8::since(self.epoch())),
-            Some(ClusterVersion::V7) | None => return Err(Refusal::Outdated),
+        let version = newer.filter(|_| last_node == self.last_node()).ok_or(Refusal::Outdated)?;
+        let epoch = self.epoch();
+        self.header.extension.v8.get_or_insert(V8::since(epoch));
+        if version >= ClusterVersion::V9 {
+            self.header.extension.v9.get_or_insert(V9::since(epoch));
         }
         Ok(())
     }
@@ -140,8 +166,9 @@ impl Map {
     /// The version in this or an earlier epoch. What an attempt means goes by that of the epoch in its shares.
     #[inline]
     pub fn version_at(&self, epoch: Epoch) -> ClusterVersion {
-        match self.header.extension.v8 {
-            Some(V8 { since, .. }) if since <= epoch => ClusterVersion::V8,
+        match self.header.extension {
+            Extension { v9: Some(V9 { since, .. }), .. } if since <= epoch => ClusterVersion::V9,
+            Extension { v8: Some(V8 { since, .. }), .. } if since <= epoch => ClusterVersion::V8,
             _ => ClusterVersion::V7,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A *form* is a variant of an enum, the fields of a struct in their order, or a tag in a format that is written by hand.
 //! Each line of a file in `samples/` has what the bytes are, a form that they hold, and the bytes in hex.
-//! Those of version 7 were encoded by the last build that knew no other, and hold all its forms. So any other form is newer.
+//! Those of a released version hold all its forms, and never change. So any other form is newer.
 
 mod packed;
 mod trace;
@@ -12,16 +12,20 @@ use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_map::ClusterVersion;
 use tessera_protocol::message::Message;
 use tessera_protocol::{Anchor, Author, Block, Body, Entry, Envelope, Shelved};
 
 use self::trace::Tracer;
 
-pub const V7: &str = include_str!("../samples/v7.txt");
-pub const V8: &str = include_str!("../samples/v8.txt");
+pub const FILES: [(ClusterVersion, &str); 3] = [
+    (ClusterVersion::V7, include_str!("../samples/v7.txt")),
+    (ClusterVersion::V8, include_str!("../samples/v8.txt")),
+    (ClusterVersion::V9, include_str!("../samples/v9.txt")),
+];
 
 type Names = &'static [&'static str];
 
@@ -150,16 +154,32 @@ pub fn samples(file: &str) -> impl Iterator<Item = Sample<'_>> {
     })
 }
 
+pub fn all_samples() -> impl Iterator<Item = Sample<'static>> {
+    FILES.into_iter().flat_map(|(_, file)| samples(file))
+}
+
 impl Sample<'_> {
     pub fn read(&self) -> (Vec<Form>, Vec<u8>) {
         self.root.read(&self.bytes).unwrap_or_else(|| panic!("the sample of {} cannot be decoded", self.form))
     }
 }
 
-/// The forms in the value that version 7 cannot read. An envelope's messages must be given apart.
-pub fn newer_than_v7<T: Serialize + DeserializeOwned>(value: &T) -> impl Iterator<Item = Form> + use<T> {
-    static KNOWN: LazyLock<HashSet<FormId>> =
-        LazyLock::new(|| samples(V7).flat_map(|sample| sample.read().0).map(|form| form.id()).collect());
+/// The forms in the value that this version cannot read. An envelope's messages must be given apart.
+pub fn newer_than<T: Serialize + DeserializeOwned>(
+    version: ClusterVersion,
+    value: &T,
+) -> impl Iterator<Item = Form> + use<T> {
+    static SINCE: LazyLock<HashMap<FormId, ClusterVersion>> = LazyLock::new(|| {
+        let mut since = HashMap::default();
+        for (version, file) in FILES {
+            for form in samples(file).flat_map(|sample| sample.read().0) {
+                since.entry(form.id()).or_insert(version);
+            }
+        }
+        since
+    });
     let is_choice = |form: &Form| matches!(form.shape, Shape::Variant(..) | Shape::Tag(..));
-    forms_of(value).into_iter().filter(move |form| is_choice(form) && !KNOWN.contains(&form.id()))
+    forms_of(value)
+        .into_iter()
+        .filter(move |form| is_choice(form) && SINCE.get(&form.id()).is_none_or(|&since| since > version))
 }

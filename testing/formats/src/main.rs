@@ -1,4 +1,4 @@
-//! Prints a sample of each form that has none: `cargo run --release -p tessera-formats >> testing/formats/samples/v8.txt`.
+//! Prints a sample of each form that has none: `cargo run --release -p tessera-formats >> testing/formats/samples/v9.txt`.
 //!
 //! It puts the tag of a missing variant into a known sample, followed by arbitrary bytes, until that can be decoded.
 //! Any arguments are files of further samples to start from, whose second column is ignored. Those are the only way to a form
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::{env, fs};
 
 use fastrand::Rng;
-use tessera_formats::{Form, FormId, Root, V7, V8, samples};
+use tessera_formats::{Form, FormId, Root, all_samples, samples};
 
 const TRIES: usize = 100_000;
 
@@ -65,7 +65,7 @@ impl Finds {
 
 fn main() {
     let (mut finds, rng) = (Finds::default(), &mut Rng::with_seed(0));
-    samples(V7).chain(samples(V8)).for_each(|sample| finds.add(sample.root, &sample.bytes));
+    all_samples().for_each(|sample| finds.add(sample.root, &sample.bytes));
     let sampled: Vec<_> = finds.0.keys().copied().collect();
     for path in env::args().skip(1) {
         let file = fs::read_to_string(&path).unwrap_or_else(|error| panic!("{path}: {error}"));

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use tessera_formats::{Form, V7, V8, samples};
+use tessera_formats::{FILES, Form, all_samples, samples};
 
 #[test]
 fn every_sample_holds_its_form_and_is_encoded_as_it_was() {
-    for sample in samples(V7).chain(samples(V8)) {
+    for sample in all_samples() {
         let (forms, encoded) = sample.read();
         assert!(forms.iter().any(|form| form.to_string() == sample.form), "{} has changed", sample.form);
         assert_eq!(hex::encode(encoded), hex::encode(&sample.bytes), "{}", sample.form);
@@ -16,12 +16,18 @@ fn every_sample_holds_its_form_and_is_encoded_as_it_was() {
 
 #[test]
 fn every_variant_has_a_sample() {
-    let forms: Vec<_> = samples(V7).chain(samples(V8)).flat_map(|sample| sample.read().0).collect();
+    let forms: Vec<_> = all_samples().flat_map(|sample| sample.read().0).collect();
     let sampled: BTreeSet<_> = forms.iter().map(Form::id).collect();
     let missing = forms.iter().flat_map(Form::alternatives).filter(|form| !sampled.contains(&form.id()));
     let missing: BTreeSet<_> = missing.map(|form| format!("{form} of {}", form.owner)).collect();
     assert!(
         missing.is_empty(),
-        "run `cargo run --release -p tessera-formats >> testing/formats/samples/v8.txt` for {missing:#?}"
+        "run `cargo run --release -p tessera-formats >> testing/formats/samples/v9.txt` for {missing:#?}"
     );
+}
+
+#[test]
+fn a_released_version_gains_no_form() {
+    let [v7, v8, _] = FILES.map(|(_, file)| samples(file).count());
+    assert_eq!([v7, v8], [625, 207], "a new form belongs to the newest version");
 }

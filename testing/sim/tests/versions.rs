@@ -1,4 +1,4 @@
-//! Seeds that begin at cluster version 7, in which nothing newer may be written or sent until an operator finalizes.
+//! Seeds that begin at an older cluster version, in which nothing newer may be written or sent until an operator finalizes.
 
 use tessera_sim::{Aim, Campaign, Trace, Versions, run};
 
@@ -16,12 +16,22 @@ fn seeds_pass_at_version_7() {
 }
 
 #[test]
+fn seeds_pass_at_version_8() {
+    passes(Versions::Previous);
+}
+
+#[test]
 fn seeds_pass_that_finalize_in_the_storm() {
-    passes(Versions::Both);
-    let aim = Aim { versions: Versions::Both, ..Aim::default() };
+    passes_and_finalizes(Versions::Both, "turns-at-version-7");
+    passes_and_finalizes(Versions::LastTwo, "turns-at-version-8");
+}
+
+fn passes_and_finalizes(versions: Versions, turns_before: &'static str) {
+    passes(versions);
+    let aim = Aim { versions, ..Aim::default() };
     let has_both = |seed| {
         let tally = run(aim.plan(seed, |_| false), Trace::default()).tally;
-        tally.contains_key(&("reply", "finalized")) && tally.contains_key(&("watched", "turns-at-version-7"))
+        tally.contains_key(&("reply", "finalized")) && tally.contains_key(&("watched", turns_before))
     };
     assert!((0..10).any(has_both));
 }

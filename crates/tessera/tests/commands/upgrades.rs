@@ -1,4 +1,4 @@
-//! Clusters that begin at version 7. `scripts/upgrade/roll.py` mixes in the release that speaks no other.
+//! Clusters that begin at an older version. `scripts/upgrade/roll.py` mixes in the releases that speak no newer one.
 
 use std::fs;
 
@@ -16,33 +16,46 @@ fn formats(dev: &Dev, name: &str) -> [u32; 2] {
 
 #[test]
 fn a_new_cluster_begins_at_the_newest_version() {
-    assert!(tessera("--version").succeeds().ends_with("(cluster versions 7 to 8)"));
-    tessera("dev --cluster-version 6").fails(2, "speaks cluster versions 7 to 8");
+    assert!(tessera("--version").succeeds().ends_with("(cluster versions 7 to 9)"));
+    tessera("dev --cluster-version 6").fails(2, "speaks cluster versions 7 to 9");
     let dev = Dev::start("--nodes 3");
     let status = dev.json("upgrade status");
-    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(8), &json!(false)));
+    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(9), &json!(false)));
     assert_eq!(dev.json("upgrade finalize"), status);
-    assert_eq!(formats(&dev, "n2"), [8, 8]);
+    assert_eq!(formats(&dev, "n2"), [9, 9]);
 }
 
 #[test]
 fn a_cluster_is_finalized_under_load() {
-    let dev = Dev::start("--nodes 4 --cluster-version 7");
+    finalize_under_load(7);
+    finalize_under_load(8);
+}
+
+#[test]
+fn finalizing_keeps_the_settings_of_version_8() {
+    let dev = Dev::start("--nodes 3 --cluster-version 8");
+    let settings = dev.json("settings --verify-all-writes false");
+    assert_eq!(dev.json("upgrade finalize")["version"], 9);
+    assert_eq!((&settings["verify_all_writes"], &dev.json("settings")), (&json!(false), &settings));
+}
+
+fn finalize_under_load(from: u32) {
+    let dev = Dev::start(&format!("--nodes 4 --cluster-version {from}"));
     let status = dev.json("upgrade status");
-    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(7), &json!(true)));
+    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(from), &json!(true)));
     assert_eq!(
         (&status["nodes"][3]["name"], &status["nodes"][3]["newest_version"]),
-        (&json!("n4"), &json!(8))
+        (&json!("n4"), &json!(9))
     );
 
     let mut load =
         dev.spawn("bench transfer --accounts 100 --rate 300 --seconds 3 --moves-per-second 2".split(' '));
     eventually("transfers commit", || load.stderr().contains("commits/s").then_some(()));
-    assert_eq!(formats(&dev, "n2"), [7, 7]);
-    assert_eq!(dev.json("upgrade finalize")["version"], 8);
+    assert_eq!(formats(&dev, "n2"), [from; 2]);
+    assert_eq!(dev.json("upgrade finalize")["version"], 9);
     load.wait().succeeds();
-    assert_eq!(dev.json("status")["cluster_version"], 8);
-    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [8, 8]).then_some(()));
+    assert_eq!(dev.json("status")["cluster_version"], 9);
+    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [9, 9]).then_some(()));
 }
 
 #[test]
@@ -61,5 +74,5 @@ fn a_node_that_is_down_must_be_named_and_follows_when_it_is_back() {
     await_status(&dev, "3 of 3 nodes serving");
     dev.via = "n3";
     assert_eq!(dev.run("get a").succeeds(), "1");
-    assert_eq!(formats(&dev, "n3"), [8, 8]);
+    assert_eq!(formats(&dev, "n3"), [9, 9]);
 }

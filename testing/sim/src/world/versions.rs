@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_formats::newer_than_v7;
+use tessera_formats::newer_than;
 use tessera_map::{Change, ClusterVersion, Map};
 use tessera_protocol::disk::{BulkWork, JournalWork, StoreEdit, StoreWork};
 use tessera_protocol::{Entry, Output};
@@ -28,41 +28,48 @@ impl World {
 
     /// A node that has no map may be among nodes of version 7 too.
     pub fn watch_formats(&mut self, id: MachineId, output: &Output) -> Checked {
-        if self.process(id).node.map().map(Map::version) > Some(ClusterVersion::V7) {
-            return Ok(());
+        let version = self.process(id).node.map().map_or(ClusterVersion::OLDEST, Map::version);
+        match version {
+            ClusterVersion::V7 => self.count("watched", "turns-at-version-7", 1),
+            ClusterVersion::V8 => self.count("watched", "turns-at-version-8", 1),
+            ClusterVersion::V9 => return Ok(()),
         }
-        self.count("watched", "turns-at-version-7", 1);
         for (_, envelope) in &output.envelopes {
-            check(id, envelope)?;
-            envelope.messages().try_for_each(|message| check(id, &message))?;
+            check(id, version, envelope)?;
+            envelope.messages().try_for_each(|message| check(id, version, &message))?;
         }
         for work in &output.journal {
             if let JournalWork::Append(_, entries) = work {
-                check(id, &Entry::decode_all(&entries.bytes).expect("entries decode as they were encoded"))?;
+                check(
+                    id,
+                    version,
+                    &Entry::decode_all(&entries.bytes).expect("entries decode as they were encoded"),
+                )?;
             }
         }
         for work in &output.store {
             let StoreWork::Write(batch) = work else { continue };
             for edit in &batch.edits {
                 if let StoreEdit::Write(writes) = edit {
-                    check(id, writes)?;
+                    check(id, version, writes)?;
                 }
             }
         }
         output.bulk.iter().try_for_each(|work| match work {
-            BulkWork::StageTail(_, tail) => check(id, tail),
-            BulkWork::Spill(_, block) => check(id, block),
+            BulkWork::StageTail(_, tail) => check(id, version, tail),
+            BulkWork::Spill(_, block) => check(id, version, block),
             _ => Ok(()),
         })
     }
 }
 
 /// An operator asks to finalize only once every node speaks the new version.
-fn check<T: Serialize + DeserializeOwned>(id: MachineId, value: &T) -> Checked {
-    match newer_than_v7(value).find(|form| form.to_string() != "Change::Finalize") {
-        Some(form) => {
-            Err(Breach::new(format!("too new: {form}"), format!("{id} writes or sends it at version 7")))
-        }
+fn check<T: Serialize + DeserializeOwned>(id: MachineId, version: ClusterVersion, value: &T) -> Checked {
+    match newer_than(version, value).find(|form| form.to_string() != "Change::Finalize") {
+        Some(form) => Err(Breach::new(
+            format!("too new: {form}"),
+            format!("{id} writes or sends it at version {version}"),
+        )),
         None => Ok(()),
     }
 }

@@ -111,7 +111,7 @@ func (c *call) failed(s *sending, now time.Time) {
 	}
 	// Sent again, it would stand at the end of a line that it has no time to get through.
 	isHopeless := isOverloaded && c.deadline.Sub(now) < now.Sub(s.began)
-	if s.failure.isConclusive() || isLast && (c.rejection != nil || isHopeless) {
+	if c.isDisproved() || isLast && (c.rejection != nil || isHopeless) {
 		c.deadline = now
 	} else if s.failure.code == codes.FailedPrecondition {
 		c.deadline = now
@@ -207,13 +207,25 @@ func (c *call) withdraw() {
 	c.open = nil
 }
 
+// isDisproved reports that the rejection shows that no call has run the request, or ever will.
+func (c *call) isDisproved() bool {
+	switch {
+	case c.rejection == nil:
+		return false
+	case c.rejection.code == codes.InvalidArgument:
+		// A node that knows all of a request's steps finds the faults that an earlier call's node would have.
+		return !c.mayHaveRun && len(c.open) == 0
+	}
+	return c.rejection.code == codes.AlreadyExists
+}
+
 // giveUp sorts the failure. A refusal speaks only for its own sending, and another may have run.
 func (c *call) giveUp(cause error) error {
 	c.withdraw()
 	isLasting := c.rejection != nil || cause == ErrClosed
 	inDoubt := c.id != nil && (c.inDoubt || c.mayHaveRun)
 	switch {
-	case c.rejection != nil && (c.rejection.isConclusive() || !inDoubt):
+	case c.rejection != nil && (c.isDisproved() || !inDoubt):
 		return &RejectedError{c.rejection.code, c.rejection.message}
 	case c.rejection != nil:
 		cause = c.rejection

@@ -3,6 +3,7 @@ package tessera
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 )
@@ -66,14 +67,20 @@ const notSent codes.Code = 1 << 16
 
 func (f *failure) Error() string { return f.address + ": " + f.message }
 
-// isConclusive reports that no other sending of the request has run either, or ever will.
-func (f *failure) isConclusive() bool {
-	return f.code == codes.InvalidArgument || f.code == codes.AlreadyExists
+// unknownStep ends the InvalidArgument of a node that does not know a guard or an operation.
+const unknownStep = "is missing; set one"
+
+// refusal reads what a node said of one request. One that is too old for it is passed over, as another cluster's is.
+func refusal(code codes.Code, address, message string) *failure {
+	if code == codes.InvalidArgument && strings.HasSuffix(message, unknownStep) {
+		return &failure{codes.NotFound, address, fmt.Sprintf("its release is too old for this request (%s)", message)}
+	}
+	return &failure{code, address, message}
 }
 
-// isRejection reports that every node would answer the same.
+// isRejection reports that it is of no use to ask another node.
 func (f *failure) isRejection() bool {
-	return f.isConclusive() ||
+	return f.code == codes.InvalidArgument || f.code == codes.AlreadyExists ||
 		f.code == codes.OutOfRange || f.code == codes.PermissionDenied || f.code == codes.Unauthenticated
 }
 

@@ -150,7 +150,7 @@ func (l *link) receive(batch *pb.ResponseBatch) {
 	for _, tagged := range batch.Responses {
 		var failed *failure
 		if told := tagged.GetFailure(); told != nil {
-			failed = &failure{codes.Code(told.Code), l.address, told.Message}
+			failed = refusal(codes.Code(told.Code), l.address, told.Message)
 		}
 		l.health.answered(failed)
 		l.end(tagged.Tag, tagged.GetResponse(), failed)

@@ -219,7 +219,7 @@ func TestAnErrorSaysWhetherAnySendingMayHaveRun(t *testing.T) {
 		"unavailable first":            {[]step{fails(codes.Unavailable), expired}, "unknown for good"},
 		"a new code first":             {[]step{fails(99), expired}, "unknown for good"},
 		"the batch is malformed first": {[]step{endsStream(codes.InvalidArgument, true), expired}, "unknown for good"},
-		"malformed speaks for all":     {[]step{fails(codes.Unavailable), fails(codes.InvalidArgument)}, "rejected"},
+		"malformed speaks for itself":  {[]step{fails(codes.Unavailable), fails(codes.InvalidArgument)}, "unknown for good"},
 		"a used id speaks for all":     {[]step{fails(codes.Unavailable), fails(codes.AlreadyExists)}, "rejected"},
 		"a sending is still open":      {[]step{ignores, expired}, "unknown for good"},
 		"stale":                        {[]step{fails(codes.FailedPrecondition)}, "not applied"},

@@ -153,13 +153,15 @@ def test_a_rejection_leaves_a_silent_nodes_sending_in_doubt(nodes: Scripted) -> 
         client.transact(WRITE)
 
 
-@pytest.mark.parametrize("code", [StatusCode.ALREADY_EXISTS, StatusCode.INVALID_ARGUMENT])
+@pytest.mark.parametrize(
+    ("code", "error"), [(StatusCode.ALREADY_EXISTS, Rejected), (StatusCode.INVALID_ARGUMENT, Unknown)]
+)
 @pytest.mark.parametrize("earlier", [None, StatusCode.UNAVAILABLE])
-def test_some_rejections_speak_for_every_sending(
-    nodes: Scripted, earlier: StatusCode | None, code: StatusCode
+def test_only_a_used_id_speaks_for_every_sending(
+    nodes: Scripted, earlier: StatusCode | None, code: StatusCode, error: type[Exception]
 ) -> None:
     nodes.script = [earlier, code]
-    with Client(nodes.addresses, timeout=PATIENCE) as client, pytest.raises(Rejected):
+    with Client(nodes.addresses, timeout=PATIENCE) as client, pytest.raises(error):
         client.transact(WRITE)
 
 

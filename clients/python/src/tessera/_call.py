@@ -31,10 +31,10 @@ from ._transaction import RequestId
 from ._trials import PATIENCE
 from ._waiting import Blocking, Suspending, finish
 
-# No other sending of the request has run either, or ever will.
-CONCLUSIVE = {StatusCode.INVALID_ARGUMENT, StatusCode.ALREADY_EXISTS}
-# Every node would answer the same.
-REJECTIONS = CONCLUSIVE | {
+# It is of no use to ask another node.
+REJECTIONS = {
+    StatusCode.INVALID_ARGUMENT,
+    StatusCode.ALREADY_EXISTS,
     StatusCode.OUT_OF_RANGE,
     StatusCode.PERMISSION_DENIED,
     StatusCode.UNAUTHENTICATED,
@@ -43,6 +43,8 @@ REJECTIONS = CONCLUSIVE | {
 HARMLESS = REJECTIONS | {StatusCode.ABORTED, StatusCode.RESOURCE_EXHAUSTED, StatusCode.NOT_FOUND}
 # A rejected call waits this long for its other sendings, since until they answer it is in doubt.
 LAST_REJECTIONS = 1.0
+# So ends the INVALID_ARGUMENT of a node that does not know a guard or an operation.
+UNKNOWN_STEP = "is missing; set one"
 
 
 class Call:
@@ -64,7 +66,8 @@ class Call:
         self._hedge_at = 0.0
         self._open: dict[Link, tuple[Sending, float]] = {}
         self._failures: dict[Link, int] = {}
-        self._in_doubt = in_doubt
+        self._is_resumed = in_doubt
+        self._in_doubt = False
         self._unexplained = 0
         """Sendings that may have left, and whose failure has yet to be judged. An exception can come at any line."""
         self._abandoned = False
@@ -176,15 +179,18 @@ class Call:
 
     def _failed(self, link: Link, code: StatusCode, message: str) -> float:
         """Returns how long to wait before sending again, or raises what ends the call."""
+        if code is StatusCode.INVALID_ARGUMENT and message.endswith(UNKNOWN_STEP):
+            code, message = StatusCode.NOT_FOUND, f"its release is too old for this request ({message})"
         if code in HARMLESS or code is StatusCode.FAILED_PRECONDITION:
             link.heard_at = time.monotonic()
         else:
             self._in_doubt = True
         self._unexplained -= 1
-        if code in CONCLUSIVE:
+        if code is StatusCode.ALREADY_EXISTS:
+            # The id has another transaction's outcome, so no sending of this one can run.
             raise Rejected(code.name, message)
         if code is StatusCode.FAILED_PRECONDITION:
-            raise Stale(message, self._in_doubt or bool(self._open))
+            raise Stale(message, self._is_resumed or self._in_doubt or bool(self._open))
         if code in REJECTIONS:
             self._rejection = Rejected(code.name, message)
         if code is StatusCode.DEADLINE_EXCEEDED:
@@ -199,7 +205,9 @@ class Call:
 
     def _given_up(self, otherwise: Rejected | NotApplied, lasting: bool) -> Error:
         """A refusal speaks only for its own sending, and another may have run."""
-        if self._id and (self._in_doubt or self._unexplained):
+        # A node that knows all of a request's steps finds the faults that an earlier call's node would have.
+        is_malformed = isinstance(otherwise, Rejected) and otherwise.code == "INVALID_ARGUMENT"
+        if self._id and (self._in_doubt or self._unexplained or (self._is_resumed and not is_malformed)):
             cause = otherwise.message if isinstance(otherwise, Rejected) else otherwise.cause
             return Unknown(self._id, cause, lasting)
         return otherwise

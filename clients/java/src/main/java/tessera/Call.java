@@ -147,7 +147,7 @@ final class Call<A> implements Sending.Listener {
     boolean isHopeless = isOverloaded && deadline - now < now - sending.began;
     if (failure.code() == Code.FAILED_PRECONDITION) {
       giveUp(Reason.STALE);
-    } else if (failure.isConclusive() || open.isEmpty() && (rejection != null || isHopeless)) {
+    } else if (isDisproved() || open.isEmpty() && (rejection != null || isHopeless)) {
       giveUp(whyLate);
     } else {
       isFree = failures == 1 && open.isEmpty() && !isOverloaded;
@@ -247,12 +247,20 @@ final class Call<A> implements Sending.Listener {
     open.clear();
   }
 
+  /** The rejection shows that no call has run the request, or ever will. */
+  private boolean isDisproved() {
+    // A node that knows all steps finds the faults that an earlier call's node would have.
+    return rejection != null
+        && (rejection.code() == Code.ALREADY_EXISTS
+            || rejection.code() == Code.INVALID_ARGUMENT && !mayHaveRun && open.isEmpty());
+  }
+
   /** A refusal speaks only for its own sending, and another may have run. */
   private TesseraException judge(Reason reason) {
     RequestId inDoubt = request.isInDoubt() || mayHaveRun ? request.id() : null;
     if (rejection == null) {
       return reason.toException(inDoubt);
-    } else if (inDoubt == null || rejection.isConclusive()) {
+    } else if (inDoubt == null || isDisproved()) {
       return new RejectedException(rejection.code(), rejection.message());
     }
     return new UnknownOutcomeException(inDoubt, new Reason(rejection.message(), true));

@@ -10,6 +10,16 @@ record Failure(Code code, String message) {
   static final Metadata.Key<String> REFUSED =
       Metadata.Key.of("tessera-refused", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** So ends the INVALID_ARGUMENT of a node that does not know a guard or an operation. */
+  private static final String UNKNOWN_STEP = "is missing; set one";
+
+  /** A node that is too old for the request is passed over, as another cluster's is. */
+  static Failure ofRequest(Code code, String message) {
+    return code == Code.INVALID_ARGUMENT && message.endsWith(UNKNOWN_STEP)
+        ? new Failure(Code.NOT_FOUND, "its release is too old for this request (" + message + ")")
+        : new Failure(code, message);
+  }
+
   static Failure unknown(String message) {
     return new Failure(Code.UNKNOWN, message);
   }
@@ -36,14 +46,10 @@ record Failure(Code code, String message) {
     };
   }
 
-  /** No other sending of the request has run either, or ever will. */
-  boolean isConclusive() {
-    return code == Code.INVALID_ARGUMENT || code == Code.ALREADY_EXISTS;
-  }
-
-  /** Every node would answer the same. */
+  /** It is of no use to ask another node. */
   boolean isRejection() {
-    return isConclusive()
+    return code == Code.INVALID_ARGUMENT
+        || code == Code.ALREADY_EXISTS
         || code == Code.OUT_OF_RANGE
         || code == Code.PERMISSION_DENIED
         || code == Code.UNAUTHENTICATED;

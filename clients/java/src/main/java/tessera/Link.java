@@ -115,7 +115,7 @@ final class Link {
       Failure failure = null;
       if (tagged.hasFailure()) {
         Status told = Status.fromCodeValue(tagged.getFailure().getCode());
-        failure = new Failure(told.getCode(), tagged.getFailure().getMessage());
+        failure = Failure.ofRequest(told.getCode(), tagged.getFailure().getMessage());
       }
       health.answered(failure);
       end(tagged.getTag(), tagged.getResponse(), failure);

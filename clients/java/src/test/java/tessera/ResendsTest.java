@@ -79,7 +79,7 @@ class ResendsTest {
         story("unavailable first", "lasting", UNAVAILABLE, EXPIRED),
         story("a new code first", "lasting", fails(99), EXPIRED),
         story("a malformed batch", "lasting", endsStream(Code.INVALID_ARGUMENT, true), EXPIRED),
-        story("malformed speaks for all", "rejected", UNAVAILABLE, fails(Code.INVALID_ARGUMENT)),
+        story("malformed speaks for itself", "lasting", UNAVAILABLE, fails(Code.INVALID_ARGUMENT)),
         story("a used id speaks for all", "rejected", UNAVAILABLE, fails(Code.ALREADY_EXISTS)),
         story("a sending is still open", "lasting", IGNORES, EXPIRED),
         story("stale", "not applied", STALE),

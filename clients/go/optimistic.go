@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc/codes"
 )
 
 const contentionPauseMax = 100 * time.Millisecond
@@ -16,14 +14,14 @@ const contentionPauseMax = 100 * time.Millisecond
 type Reads struct {
 	client   *Client
 	seen     map[string]*Entry
-	premises Transaction
+	premises *Transaction
 }
 
 // Decide works a transaction out from what it reads. It may run many times, so it must have no other effects.
 type Decide func(ctx context.Context, reads *Reads) (*Transaction, error)
 
 // Get returns nil if the key is absent. Reading a key again gives the same entry. Different keys may be
-// from different moments; if so, this try will not commit.
+// from different moments; if so, the function runs again, even if it fails or panics.
 func (r *Reads) Get(ctx context.Context, key string) (*Entry, error) {
 	if entry, seen := r.seen[key]; seen {
 		return entry, nil
@@ -41,78 +39,149 @@ func (r *Reads) Get(ctx context.Context, key string) (*Entry, error) {
 	return entry, nil
 }
 
+// premised adds the premises. They go last, so that the caller's guards keep their indexes.
+func (r *Reads) premised(decided *Transaction, id *RequestID) *Transaction {
+	try := *decided
+	try.id, try.steps = id, slices.Concat(decided.steps, r.premises.steps)
+	try.hasPremise = try.hasPremise || r.premises.hasPremise
+	return &try
+}
+
+// confirm fails with a [NotAppliedError] if what was read may never have held together.
+func (r *Reads) confirm(ctx context.Context) error {
+	if len(r.seen) > 1 {
+		// With more premises than fit in a request, no try could commit either.
+		if _, err := r.client.Transact(ctx, r.premises); isUndecided(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // ReadThenWrite runs decide, and commits the transaction that it returns if no key that it read has
 // changed. Otherwise it runs it again, until the deadline. A failure of one of the transaction's own
 // guards is a verdict like any other. All tries have one id, and at most one is applied.
 func (c *Client) ReadThenWrite(ctx context.Context, decide Decide) (Receipt, error) {
-	return c.tryUntilDecided(ctx, nil, decide)
+	return (&tries{client: c}).run(ctx, decide)
 }
 
 // ReadThenWriteAs is [Client.ReadThenWrite] under an id that the caller has saved. After a crash, ask for
 // its outcome or make this call again. If a try has already run, the receipt is a replay of that, whatever
 // decide says now. If decide fails with an error of its own, the id is cancelled.
 func (c *Client) ReadThenWriteAs(ctx context.Context, id RequestID, decide Decide) (Receipt, error) {
-	return c.tryUntilDecided(ctx, &id, decide)
+	return (&tries{client: c, id: &id, isSaved: true, inDoubt: true}).run(ctx, decide)
 }
 
-func (c *Client) tryUntilDecided(ctx context.Context, saved *RequestID, decide Decide) (Receipt, error) {
-	deadline := c.cluster.deadline(ctx, time.Now())
+// The tries of one call share an id.
+type tries struct {
+	client  *Client
+	id      *RequestID
+	isSaved bool
+	// Some sending under the id may have run, or may yet.
+	inDoubt bool
+}
+
+func (t *tries) run(ctx context.Context, decide Decide) (Receipt, error) {
+	deadline := t.client.cluster.deadline(ctx, time.Now())
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	id, inDoubt := saved, saved != nil
 	for pause := time.Millisecond; ; pause = min(contentionPauseMax, 2*pause) {
-		request, err := c.prepareTry(ctx, id, decide)
-		if err != nil && inDoubt {
-			return c.abandon(ctx, *id, err)
-		} else if err != nil {
-			return Receipt{}, err
+		receipt, err := t.try(ctx, decide)
+		if failed, is := errors.AsType[*NotAppliedError](err); is && t.inDoubt {
+			err = &UnknownError{*t.id, failed.Cause, errors.Is(err, ErrClosed)}
 		}
-		id, request.inDoubt = request.id, inDoubt
-		receipt, err := c.send(ctx, request)
-		// A rejection speaks for this try alone. Only a saved id can be another transaction's.
-		rejected, isRejected := errors.AsType[*RejectedError](err)
-		if isRejected && inDoubt && (saved == nil || rejected.Code != codes.AlreadyExists) {
-			return c.abandon(ctx, *id, err)
-		} else if !errors.Is(err, ErrStale) || time.Until(deadline) < 2*pause {
+		if !errors.Is(err, ErrStale) || time.Until(deadline) < 2*pause {
 			return receipt, err
 		}
-		// A premise that a key is absent can come true again, and let a late sending run.
-		_, inDoubt = errors.AsType[*UnknownError](err)
 		select {
 		case <-time.After(rand.N(pause)):
 		case <-ctx.Done():
+			return receipt, err
 		}
 	}
 }
 
-func (c *Client) prepareTry(ctx context.Context, id *RequestID, decide Decide) (request, error) {
-	reads := Reads{client: c, seen: map[string]*Entry{}}
-	decided, err := decide(ctx, &reads)
-	if err != nil {
-		return request{}, err
-	} else if decided == nil {
-		return request{}, invalid("the function returned neither a transaction nor an error")
-	} else if decided.id != nil && (id == nil || *decided.id != *id) {
-		return request{}, invalid("all tries have one id, so give it to ReadThenWriteAs")
+func (t *tries) try(ctx context.Context, decide Decide) (Receipt, error) {
+	reads := &Reads{client: t.client, seen: map[string]*Entry{}, premises: NewTransaction()}
+	decided, reason := decideOn(ctx, reads, decide)
+	if reason == nil {
+		receipt, err := t.commit(ctx, decided, reads)
+		if reason = err; err == nil || isUndecided(err) {
+			return receipt, err
+		}
 	}
-	// The premises go last, so that the caller's guards keep their indexes.
-	try := *decided
-	try.id, try.steps = id, slices.Concat(decided.steps, reads.premises.steps)
-	try.hasPremise = try.hasPremise || reads.premises.hasPremise
-	return try.seal()
+	if _, hasFailedToRead := errors.AsType[*NotAppliedError](reason); hasFailedToRead {
+		return Receipt{}, reason
+	} else if err := reads.confirm(ctx); err != nil {
+		return Receipt{}, err
+	}
+	// It may have failed because an earlier try has been applied and has, say, emptied the account.
+	if earlier, err := t.settle(ctx); err != nil || earlier.Replayed {
+		return earlier, err
+	}
+	return Receipt{}, reason
 }
 
-// abandon ends a call that cannot make another try. That may be because an earlier one has been applied
-// and has, say, emptied the account. So the reason is passed on only once the id is cancelled.
-func (c *Client) abandon(ctx context.Context, id RequestID, reason error) (Receipt, error) {
-	if failed, is := errors.AsType[*NotAppliedError](reason); is {
-		return Receipt{}, &UnknownError{id, failed.Cause, errors.Is(reason, ErrClosed)}
+// decideOn lets a panic pass, unless it may come of reads that never held together.
+func decideOn(ctx context.Context, reads *Reads, decide Decide) (decided *Transaction, err error) {
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			if err = reads.confirm(ctx); errors.Is(err, ErrStale) {
+				_ = recover()
+			}
+		}
+	}()
+	decided, err = decide(ctx, reads)
+	hasReturned = true
+	return decided, err
+}
+
+func (t *tries) commit(ctx context.Context, decided *Transaction, reads *Reads) (Receipt, error) {
+	if decided == nil {
+		return Receipt{}, invalid("the function returned neither a transaction nor an error")
+	} else if decided.id != nil && (t.id == nil || *decided.id != *t.id) {
+		return Receipt{}, invalid("all tries have one id, so give it to ReadThenWriteAs")
 	}
-	outcome, err := c.Outcome(ctx, id)
+	if !decided.writes && !t.isSaved {
+		// Under an earlier try's id, a resend would be a replay, which has no results.
+		if earlier, err := t.settle(ctx); err != nil || earlier.Replayed {
+			return earlier, err
+		}
+		t.id, t.inDoubt = nil, false
+	}
+	request, err := reads.premised(decided, t.id).seal()
 	if err != nil {
 		return Receipt{}, err
-	} else if outcome.Verdict == Cancelled {
-		return Receipt{}, reason
 	}
-	return Receipt{Outcome: outcome, ID: id, Replayed: true}, nil
+	t.id, request.inDoubt = request.id, t.inDoubt
+	receipt, err := t.client.send(ctx, request)
+	if _, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+		// A premise that a key is absent can come true again, and let a late sending run.
+		t.inDoubt = true
+	} else if receipt.Replayed && receipt.Committed() && !decided.writes {
+		read, err := t.client.Transact(ctx, reads.premised(decided, nil))
+		if err != nil {
+			return Receipt{}, err
+		}
+		receipt.Results = read.Results
+	}
+	return receipt, err
+}
+
+// settle returns the replay of a try that has run. If there is none, none ever will.
+func (t *tries) settle(ctx context.Context) (Receipt, error) {
+	if !t.inDoubt {
+		return Receipt{}, nil
+	}
+	outcome, err := t.client.Outcome(ctx, *t.id)
+	if err != nil || outcome.Verdict == Cancelled {
+		return Receipt{}, err
+	}
+	return Receipt{Outcome: outcome, ID: *t.id, Replayed: true}, nil
+}
+
+func isUndecided(err error) bool {
+	_, isRejected := errors.AsType[*RejectedError](err)
+	return err != nil && !isRejected
 }

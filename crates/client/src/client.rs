@@ -83,14 +83,12 @@ impl Client {
     /// Runs a transaction. A failed guard is a verdict, not an error. Dropping the future stops
     /// the resends, but the transaction may still be applied.
     pub async fn transact(&self, transaction: Transaction) -> Result<Receipt, Error> {
-        let deadline = transaction.deadline.unwrap_or_else(|| Instant::now() + self.options().timeout);
+        let deadline = transaction.deadline.unwrap_or_else(|| self.deadline());
         let resumed = transaction.resumed;
         let Sealed { id, body } = transaction.seal()?;
         match self.send(body, id.is_some(), deadline).await {
             Ok((outcome, response)) => Ok(Receipt::new(id, outcome, response)),
-            Err(Undecided { in_doubt, cause }) => {
-                Err(Undecided { in_doubt: in_doubt || resumed, cause }.into_error(id))
-            }
+            Err(undecided) => Err(undecided.into_error(id, resumed)),
         }
     }
 
@@ -128,14 +126,25 @@ impl Client {
     /// What became of a transaction. One that has not run is cancelled, so the answer is final.
     /// If the question fails, the error is [`Error::Unknown`], unless the id is malformed.
     pub async fn outcome(&self, id: &RequestId) -> Result<Outcome, Error> {
-        let answer = self.0.cluster.outcome(id, false).await.map_err(|error| error.in_asking_about(id))?;
+        self.outcome_by(id, self.deadline()).await
+    }
+
+    pub(crate) async fn outcome_by(&self, id: &RequestId, deadline: Instant) -> Result<Outcome, Error> {
+        let answer =
+            self.0.cluster.outcome(id, false, deadline).await.map_err(|error| error.in_asking_about(id))?;
         receipt::outcome(answer.as_ref()).ok_or_else(|| strange_verdict(id))
     }
 
     /// The outcome of a transaction, if it has one so far. If not, it may still commit. It fails as
     /// [`outcome`](Self::outcome) does.
     pub async fn peek(&self, id: &RequestId) -> Result<Option<Outcome>, Error> {
-        match self.0.cluster.outcome(id, true).await.map_err(|error| error.in_asking_about(id))? {
+        match self
+            .0
+            .cluster
+            .outcome(id, true, self.deadline())
+            .await
+            .map_err(|error| error.in_asking_about(id))?
+        {
             Some(answer) if answer.verdict() == pb::Verdict::NotSeen => Ok(None),
             answer => receipt::outcome(answer.as_ref()).map(Some).ok_or_else(|| strange_verdict(id)),
         }
@@ -159,6 +168,11 @@ impl Client {
 
     pub fn counters(&self) -> Counters {
         *self.0.counters.lock()
+    }
+
+    /// That of a call which begins now.
+    pub(crate) fn deadline(&self) -> Instant {
+        Instant::now() + self.options().timeout
     }
 
     pub fn options(&self) -> &Options {

@@ -90,8 +90,12 @@ impl Cluster {
         }
     }
 
-    pub async fn outcome(&self, id: &RequestId, peek: bool) -> Result<Option<pb::Outcome>, Error> {
-        let deadline = Instant::now() + self.options.timeout;
+    pub async fn outcome(
+        &self,
+        id: &RequestId,
+        peek: bool,
+        deadline: Instant,
+    ) -> Result<Option<pb::Outcome>, Error> {
         let request = &pb::GetOutcomeRequest { id: Some(id.into()), peek };
         let ask = |channel| async move { StoreClient::new(channel).get_outcome(request.clone()).await };
         let mut pause = self.options.slow;
@@ -141,7 +145,8 @@ impl Cluster {
                     answer.map_err(|status| Error::from_status(address, &status))
                 });
             }
-            match tokio::time::timeout(2 * self.options.slow, open.next()).await {
+            let patience = deadline.saturating_duration_since(Instant::now()).min(2 * self.options.slow);
+            match tokio::time::timeout(patience, open.next()).await {
                 Ok(Some(Ok(response))) => return Ok(response.into_inner()),
                 Ok(Some(Err(rejected @ Error::Rejected { .. }))) => return Err(rejected),
                 Ok(Some(Err(latest))) => error = latest,

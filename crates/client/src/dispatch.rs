@@ -34,7 +34,7 @@ use self::health::Standing;
 use self::links::Links;
 use self::pace::{Pace, Resend, backoff};
 use self::shares::Displaceable;
-use crate::error::{is_conclusive, is_rejection};
+use crate::error::{is_rejection, refusal};
 use crate::wire::{Batch, LinkId};
 use crate::{Cause, Epoch, Options, Outcome, Routing, receipt};
 
@@ -129,7 +129,7 @@ impl Dispatcher {
             Some(Response(response)) if let Some(outcome) = receipt::outcome(response.outcome.as_ref()) => {
                 return self.decided(id, link, outcome, response);
             }
-            Some(Failure(failure)) => (Code::from_i32(failure.code), failure.message),
+            Some(Failure(failure)) => refusal(failure),
             _ => (Code::Unknown, "the node's answer is not known to this client; upgrade the client".into()),
         };
         let overloaded = code == Code::ResourceExhausted;
@@ -277,7 +277,7 @@ impl Dispatcher {
         call.in_doubt |= in_doubt;
         call.failures += 1;
         call.last_failure = Some(Box::new((link, cause)));
-        if is_conclusive(code) || code == Code::FailedPrecondition {
+        if matches!(code, Code::AlreadyExists | Code::FailedPrecondition) {
             return self.give_up(id);
         } else if is_rejection(code) || is_out_of_time && call.open.is_empty() {
             if call.open.is_empty() {

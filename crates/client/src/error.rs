@@ -1,6 +1,6 @@
 //! Failures, sorted by the one thing that a caller must know: whether anything may have been applied.
 
-use tessera_api::trusted_code;
+use tessera_api::{pb, trusted_code};
 use tonic::{Code, Status};
 
 use crate::RequestId;
@@ -78,14 +78,20 @@ impl Error {
     }
 }
 
-/// Whether every node would answer the same.
+/// Whether it is of no use to ask another node.
 pub(crate) fn is_rejection(code: Code) -> bool {
-    is_conclusive(code) || matches!(code, Code::OutOfRange | Code::PermissionDenied | Code::Unauthenticated)
+    use Code::*;
+    matches!(code, InvalidArgument | AlreadyExists | OutOfRange | PermissionDenied | Unauthenticated)
 }
 
-/// Whether a rejection shows that no other sending of the request has run, or ever will.
-pub(crate) fn is_conclusive(code: Code) -> bool {
-    matches!(code, Code::InvalidArgument | Code::AlreadyExists)
+/// Reads what a node said of one request. One that does not know a guard or an operation is passed over.
+pub(crate) fn refusal(pb::Failure { code, message }: pb::Failure) -> (Code, String) {
+    match Code::from_i32(code) {
+        Code::InvalidArgument if message.ends_with("is missing; set one") => {
+            (Code::Aborted, format!("a node's release is too old for this request ({message})"))
+        }
+        code => (code, message),
+    }
 }
 
 /// The innermost message, since those wrapped around it say only "transport error".

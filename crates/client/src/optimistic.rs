@@ -4,14 +4,15 @@
 //! of the tries, so it does not matter which of them are lost, late, or sent by an earlier process.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tonic::Code;
 
-use crate::dispatch::Undecided;
 use crate::transaction::{Sealed, copy};
 use crate::{Cause, Client, Entry, Error, Outcome, Receipt, RequestId, Transaction, Verdict};
 
@@ -21,36 +22,39 @@ const PAUSE_MAX: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Reads {
     client: Client,
+    deadline: Instant,
     seen: Arc<Mutex<BTreeMap<Bytes, Option<Entry>>>>,
 }
 
 impl Reads {
     /// Reading a key again gives the same value. Different keys may be from different moments; if
-    /// so, this try will not commit.
+    /// so, the function runs again, even if it fails or panics.
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>, Error> {
-        let entry = self.client.get(&key).await?;
+        let read = Transaction::new().get(&key).deadline(self.deadline);
+        let entry = self.client.transact(read).await?.into_only_result()?.entries.pop();
         let mut seen = self.seen.lock();
         Ok(seen.entry(copy(key)).or_insert(entry).as_ref().map(|entry| entry.value.clone()))
     }
 
     /// The premises go last, so that the caller's guards keep their indexes.
-    fn complete(&self, mut decided: Transaction, id: Option<&RequestId>) -> Result<Transaction, Error> {
-        if decided.id.is_some() && decided.id.as_ref() != id {
-            return Err(Error::invalid("all tries have one id, so give it to `read_then_write_as`"));
-        }
-        let seen = std::mem::take(&mut *self.seen.lock());
-        decided.id = id.cloned();
-        Ok(seen.into_iter().fold(decided, |transaction, (key, entry)| {
-            transaction.premise(&key, &entry.unwrap_or_default().version)
-        }))
+    fn premised(&self, mut decided: Transaction) -> Transaction {
+        decided.deadline.get_or_insert(self.deadline);
+        self.seen.lock().iter().fold(decided, |transaction, (key, entry)| {
+            transaction.premise(key, entry.as_ref().map_or(&[], |entry| &entry.version))
+        })
     }
-}
 
-/// What the tries of one call share.
-struct Tries {
-    id: Option<RequestId>,
-    /// Some sending under the id may have run, or may yet.
-    in_doubt: bool,
+    /// Fails if what was read may never have held together.
+    async fn confirm(&self) -> Result<(), Error> {
+        if self.seen.lock().len() < 2 {
+            return Ok(());
+        }
+        match self.client.transact(self.premised(Transaction::new())).await {
+            // With more premises than fit in a request, no try could commit either.
+            Ok(_) | Err(Error::Rejected { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
 }
 
 impl Client {
@@ -73,7 +77,7 @@ impl Client {
     where
         F: Future<Output = Result<Transaction, Error>>,
     {
-        self.try_until_decided(Tries { id: None, in_doubt: false }, decide).await
+        Tries::new(self, None).run(decide).await
     }
 
     /// [`read_then_write`](Self::read_then_write) under an id that the caller has saved. After a crash,
@@ -88,64 +92,119 @@ impl Client {
     where
         F: Future<Output = Result<Transaction, Error>>,
     {
-        self.try_until_decided(Tries { id: Some(id), in_doubt: true }, decide).await
+        Tries::new(self, Some(id)).run(decide).await
+    }
+}
+
+/// What the tries of one call share.
+struct Tries<'a> {
+    client: &'a Client,
+    deadline: Instant,
+    id: Option<RequestId>,
+    is_saved: bool,
+    /// Some sending under the id may have run, or may yet.
+    in_doubt: bool,
+}
+
+impl<'a> Tries<'a> {
+    fn new(client: &'a Client, saved: Option<RequestId>) -> Self {
+        let is_saved = saved.is_some();
+        Self { client, deadline: client.deadline(), id: saved, is_saved, in_doubt: is_saved }
     }
 
-    async fn try_until_decided<F>(
-        &self,
-        mut tries: Tries,
-        mut decide: impl FnMut(Reads) -> F,
-    ) -> Result<Receipt, Error>
+    async fn run<F>(mut self, mut decide: impl FnMut(Reads) -> F) -> Result<Receipt, Error>
     where
         F: Future<Output = Result<Transaction, Error>>,
     {
-        let deadline = Instant::now() + self.options().timeout;
         let mut pause = Duration::from_millis(1);
         loop {
-            let reads = Reads { client: self.clone(), seen: Arc::default() };
-            let sealed = decide(reads.clone()).await.and_then(|decided| {
-                let deadline = decided.deadline.unwrap_or(deadline);
-                Ok((reads.complete(decided, tries.id.as_ref())?.seal()?, deadline))
-            });
-            let (Sealed { id, body }, deadline) = match sealed {
-                Ok(sealed) => sealed,
-                Err(error) => return self.abandon(tries, error).await,
+            let error = match self.try_once(&mut decide).await {
+                Err(error) if is_stale(&error) => Error::NotApplied(Cause::Contention),
+                ending => return ending.map_err(|error| self.undecided(error)),
             };
-            tries.id = id;
-            let Undecided { in_doubt, mut cause } = match self.send(body, tries.id.is_some(), deadline).await
-            {
-                Ok((outcome, response)) => return Ok(Receipt::new(tries.id, outcome, response)),
-                Err(undecided) => undecided,
-            };
-            match cause {
-                Cause::Refused { code: code @ Code::InvalidArgument, message } => {
-                    return self.abandon(tries, Error::Rejected { code, message }).await;
-                }
-                Cause::Refused { code: Code::FailedPrecondition, .. } => cause = Cause::Contention,
-                _ => {}
-            }
-            // A premise that a key is absent can come true again, and let a late sending run.
-            tries.in_doubt |= in_doubt;
-            if cause != Cause::Contention || Instant::now() + 2 * pause >= deadline {
-                return Err(Undecided { in_doubt: tries.in_doubt, cause }.into_error(tries.id));
+            if Instant::now() + 2 * pause >= self.deadline {
+                return Err(self.undecided(error));
             }
             tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
             pause = PAUSE_MAX.min(2 * pause);
         }
     }
 
-    /// Ends a call that cannot make another try. That may be because an earlier one has been applied
-    /// and has, say, emptied the account. So a rejection is passed on only once the id is cancelled.
-    async fn abandon(&self, tries: Tries, error: Error) -> Result<Receipt, Error> {
-        let Some(id) = tries.id.filter(|_| tries.in_doubt) else { return Err(error) };
-        if let Error::NotApplied(cause) | Error::Unknown { cause, .. } = error {
-            return Err(Error::Unknown { id, cause });
+    async fn try_once<F>(&mut self, decide: &mut impl FnMut(Reads) -> F) -> Result<Receipt, Error>
+    where
+        F: Future<Output = Result<Transaction, Error>>,
+    {
+        let mut reads = Reads { client: self.client.clone(), deadline: self.deadline, seen: Arc::default() };
+        let ending = match AssertUnwindSafe(decide(reads.clone())).catch_unwind().await {
+            Ok(Ok(decided)) => {
+                self.deadline = decided.deadline.unwrap_or(self.deadline);
+                reads.deadline = self.deadline;
+                self.commit(reads.premised(decided)).await
+            }
+            Ok(Err(error)) => Err(error),
+            Err(panic) => match reads.confirm().await {
+                Err(error) if is_stale(&error) => Err(error),
+                _ => resume_unwind(panic),
+            },
+        };
+        let Err(rejection @ Error::Rejected { .. }) = ending else { return ending };
+        reads.confirm().await?;
+        // It may have failed because an earlier try has been applied and has, say, emptied the account.
+        self.settle().await?.ok_or(rejection)
+    }
+
+    async fn commit(&mut self, mut transaction: Transaction) -> Result<Receipt, Error> {
+        if transaction.id.take().is_some_and(|id| Some(id) != self.id) {
+            return Err(Error::invalid("all tries have one id, so give it to `read_then_write_as`"));
         }
-        match self.outcome(&id).await? {
-            Outcome { verdict: Verdict::Cancelled, .. } => Err(error),
-            Outcome { verdict, epoch, version } => {
-                Ok(Receipt { id: Some(id), verdict, epoch, version, replayed: true, results: vec![] })
+        let read = (!transaction.writes()).then(|| transaction.clone());
+        if read.is_some() && !self.is_saved {
+            // Under an earlier try's id, a resend would be a replay, which has no results.
+            if let Some(earlier) = self.settle().await? {
+                return Ok(earlier);
+            }
+            (self.id, self.in_doubt) = (None, false);
+        }
+        transaction.id.clone_from(&self.id);
+        let mut receipt = self.send(transaction.seal()?).await?;
+        if let Some(read) = read.filter(|_| receipt.replayed && receipt.is_committed()) {
+            receipt.results = self.client.transact(read).await?.results;
+        }
+        Ok(receipt)
+    }
+
+    async fn send(&mut self, Sealed { id, body }: Sealed) -> Result<Receipt, Error> {
+        self.id.clone_from(&id);
+        match self.client.send(body, id.is_some(), self.deadline).await {
+            Ok((outcome, response)) => Ok(Receipt::new(id, outcome, response)),
+            Err(undecided) => {
+                // A premise that a key is absent can come true again, and let a late sending run.
+                self.in_doubt |= undecided.in_doubt && id.is_some();
+                Err(undecided.into_error(id, self.in_doubt))
             }
         }
     }
+
+    /// The receipt of a try that has run. If there is none, none ever will.
+    async fn settle(&self) -> Result<Option<Receipt>, Error> {
+        let Some(id) = self.id.clone().filter(|_| self.in_doubt) else { return Ok(None) };
+        let Outcome { verdict, epoch, version } = self.client.outcome_by(&id, self.deadline).await?;
+        let replay = Receipt { id: Some(id), verdict, epoch, version, replayed: true, results: vec![] };
+        Ok((verdict != Verdict::Cancelled).then_some(replay))
+    }
+
+    /// What it means for the id that some request has ended in this way.
+    fn undecided(self, error: Error) -> Error {
+        match (self.id.filter(|_| self.in_doubt), error) {
+            (Some(id), Error::NotApplied(cause) | Error::Unknown { cause, .. }) => {
+                Error::Unknown { id, cause }
+            }
+            (_, error) => error,
+        }
+    }
+}
+
+fn is_stale(error: &Error) -> bool {
+    let (Error::NotApplied(cause) | Error::Unknown { cause, .. }) = error else { return false };
+    matches!(cause, Cause::Refused { code: Code::FailedPrecondition, .. })
 }

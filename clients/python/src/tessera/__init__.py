@@ -9,8 +9,8 @@ from ._client import Client, Reads
 from ._errors import Error, NotApplied, Rejected, Unknown
 from ._feed import Feed, FeedBatch, FeedTransaction
 from ._receipt import Entry, OperationResult, Outcome, Receipt, Verdict
-from ._session import AsyncReads
 from ._transaction import Data, RequestId, Scan, Transaction
+from ._tries import AsyncReads
 
 __all__ = [
     "AsyncClient",

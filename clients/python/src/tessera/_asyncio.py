@@ -9,8 +9,9 @@ from typing import Self
 
 from ._call import Call
 from ._receipt import Entry, Outcome, Receipt
-from ._session import AsyncReads, Session
+from ._session import Session
 from ._transaction import Data, RequestId, Scan, Transaction
+from ._tries import AsyncReads
 
 
 class AsyncClient(Session):

@@ -10,8 +10,9 @@ from typing import Self
 from ._call import Call
 from ._errors import Error
 from ._receipt import Entry, Outcome, Receipt
-from ._session import AsyncReads, Session
+from ._session import Session
 from ._transaction import Data, RequestId, Scan, Transaction
+from ._tries import AsyncReads
 from ._waiting import finish
 
 
@@ -121,6 +122,6 @@ class Reads:
     def get(self, key: Data) -> bytes | None:
         """Reading a key again gives the same value.
 
-        Different keys may be from different moments; if so, this try will not commit.
+        Different keys may be from different moments; if so, the function runs again, whether it returns or raises.
         """
         return finish(self._reads.get(key))

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import random
 import re
 import time
 from abc import ABC, abstractmethod
@@ -12,15 +11,14 @@ from pathlib import Path
 
 from ._call import Call
 from ._cluster import Cluster
-from ._errors import NotApplied, Rejected, Stale, Unknown
+from ._errors import NotApplied, Unknown
 from ._link import GET_OUTCOME, TRANSACT
-from ._receipt import Entry, OperationResult, Outcome, Receipt, Verdict, read_outcome, read_receipt
-from ._transaction import Data, RequestId, Scan, Transaction, encode, id_message, leaves_outcome, seal
+from ._receipt import Entry, OperationResult, Outcome, Receipt, read_outcome, read_receipt
+from ._request import encode_request
+from ._transaction import Data, RequestId, Scan, Transaction, id_message
+from ._tries import AsyncReads, Tries
 from ._wire import tessera_pb2 as pb
 
-REQUEST_BYTES_MAX = 2 << 20
-CONTENTION_PAUSE_MAX = 0.1
-CONTENTION = "other transactions kept changing the keys that were read; try again later"
 UPGRADE = "the node's verdict is not known to this client; upgrade the client"
 
 
@@ -61,7 +59,9 @@ class Session(ABC):
     async def _sleep(self, seconds: float) -> None: ...
 
     async def _transact(self, transaction: Transaction, timeout: float | None) -> Receipt:
-        return await self._send(*_encode(transaction), transaction.id is not None, self._deadline(timeout))
+        return await self._send(
+            *encode_request(transaction), transaction.id is not None, self._deadline(timeout)
+        )
 
     async def _get(self, key: Data) -> Entry | None:
         result = await self._only_result(Transaction().get(key))
@@ -84,25 +84,7 @@ class Session(ABC):
         id: RequestId | None,
         timeout: float | None,
     ) -> Receipt:
-        deadline, pause, in_doubt = self._deadline(timeout), 0.001, id is not None
-        while True:
-            reads = AsyncReads(self, deadline)
-            try:
-                id, home, body = _encode(reads._complete(await decide(reads), id))
-            except Exception as error:
-                return await self._abandon(id if in_doubt else None, error, timeout)
-            try:
-                return await self._send(id, home, body, in_doubt, deadline)
-            except Stale as stale:
-                # A premise that a key is absent can come true again, and let a late sending run.
-                in_doubt = stale.in_doubt
-            except Rejected as error:
-                is_malformed = error.code == "INVALID_ARGUMENT"
-                return await self._abandon(id if in_doubt and is_malformed else None, error, timeout)
-            if time.monotonic() + 2 * pause >= deadline:
-                raise Unknown(id, CONTENTION) if id and in_doubt else NotApplied(CONTENTION)
-            await self._sleep(random.uniform(0, pause))
-            pause = min(CONTENTION_PAUSE_MAX, 2 * pause)
+        return await Tries(self, id, self._deadline(timeout)).run(decide)
 
     def _deadline(self, timeout: float | None) -> float:
         return time.monotonic() + (self._timeout if timeout is None else timeout)
@@ -129,64 +111,8 @@ class Session(ABC):
             raise Unknown(id, UPGRADE, lasting=True)
         return outcome
 
-    async def _abandon(self, in_doubt: RequestId | None, error: Exception, timeout: float | None) -> Receipt:
-        """Ends a `read_then_write` that cannot make another try.
-
-        That may be because an earlier one has been applied and has, say, emptied the account. So the
-        error is passed on only once the id is cancelled.
-        """
-        if in_doubt is None:
-            raise error
-        if isinstance(error, NotApplied | Unknown):
-            raise Unknown(in_doubt, error.cause) from error
-        outcome = await self._outcome(in_doubt, timeout)
-        if outcome.verdict is Verdict.CANCELLED:
-            raise error
-        return Receipt(
-            outcome.verdict, outcome.failed_index, outcome.epoch, in_doubt, True, (), version=outcome.version
-        )
-
     async def _only_result(self, transaction: Transaction) -> OperationResult:
         receipt = await self._transact(transaction, None)
         if not receipt.committed:
             raise NotApplied(f"the verdict was {receipt.verdict.name}")
         return next(iter(receipt.results), OperationResult())
-
-
-def _encode(transaction: Transaction) -> tuple[RequestId | None, bytes, bytes]:
-    """Its id, its home key and its bytes."""
-    if transaction.id and not leaves_outcome(transaction):
-        raise Rejected("INVALID_ARGUMENT", "a transaction that only reads has no outcome, so give it no id")
-    id, home, request = seal(transaction)
-    body = request.SerializeToString()
-    if len(body) > REQUEST_BYTES_MAX:
-        problem = f"the request has {len(body)} bytes, over the limit of {REQUEST_BYTES_MAX}; split it"
-        raise Rejected("INVALID_ARGUMENT", problem)
-    return id, home, body
-
-
-class AsyncReads:
-    """The reads of one try of `AsyncClient.read_then_write`."""
-
-    def __init__(self, session: Session, deadline: float) -> None:
-        self._session, self._deadline = session, deadline
-        self._seen: dict[bytes, Entry | None] = {}
-
-    async def get(self, key: Data) -> bytes | None:
-        """As `Reads.get`."""
-        key = encode(key)
-        if key not in self._seen:
-            left = self._deadline - time.monotonic()
-            receipt = await self._session._transact(Transaction().get(key), left)
-            # Another task may have read the key meanwhile, and the premise must cover what both were told.
-            self._seen.setdefault(key, receipt.entry(0))
-        entry = self._seen[key]
-        return entry.value if entry else None
-
-    def _complete(self, decided: Transaction, id: RequestId | None) -> Transaction:
-        """The versions read become premises. They go last, so that the caller's guards keep their indexes."""
-        if decided.id not in (None, id):
-            problem = "all tries have one id, so give it to the call: read_then_write(decide, id=id)"
-            raise Rejected("INVALID_ARGUMENT", problem)
-        premises = (pb.Guard(key=key, premise=it.version if it else b"") for key, it in self._seen.items())
-        return Transaction(id, (*decided.guards, *premises), decided.operations)

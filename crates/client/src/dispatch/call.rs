@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use tonic::Code;
 
 use super::pace::Resend;
-use crate::error::{is_conclusive, is_rejection};
+use crate::error::is_rejection;
 use crate::transaction::Body;
 use crate::wire::LinkId;
 use crate::{Cause, Error, Outcome, RequestId};
@@ -29,9 +29,16 @@ pub(crate) struct Undecided {
 }
 
 impl Undecided {
-    pub fn into_error(self, id: Option<RequestId>) -> Error {
-        match (id.filter(|_| self.in_doubt), self.cause) {
-            (_, Cause::Refused { code, message }) if is_conclusive(code) => Error::Rejected { code, message },
+    /// If the id is `resumed`, an earlier call may have sent the same request.
+    pub fn into_error(self, id: Option<RequestId>, resumed: bool) -> Error {
+        let may_have_run = match self.cause {
+            // The id has another transaction's outcome, so no sending of this one can run.
+            Cause::Refused { code: Code::AlreadyExists, .. } => false,
+            // A node that knows all of a request's steps finds the faults that an earlier call's node would have.
+            Cause::Refused { code: Code::InvalidArgument, .. } => self.in_doubt,
+            _ => self.in_doubt || resumed,
+        };
+        match (id.filter(|_| may_have_run), self.cause) {
             (Some(id), cause) => Error::Unknown { id, cause },
             (None, Cause::Refused { code, message }) if is_rejection(code) => {
                 Error::Rejected { code, message }

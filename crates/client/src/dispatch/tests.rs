@@ -392,7 +392,7 @@ fn a_reused_id_is_rejected_though_another_node_is_silent() {
     let mut world = World::new([Conduct::Frozen, reused, reused]);
     world.run(1, 1);
     world.run(500, 0);
-    let error = world.ended.remove(0).1.unwrap_err().into_error(Some(crate::RequestId::new("key")));
+    let error = world.ended.remove(0).1.unwrap_err().into_error(Some(crate::RequestId::new("key")), true);
     assert!(matches!(error, crate::Error::Rejected { code: Code::AlreadyExists, .. }), "{error:?}");
 }
 

@@ -18,7 +18,7 @@ public final class Reads {
 
   /**
    * Reads a key. Reading it again gives the same entry. Different keys may be from different
-   * moments; if so, this try will not commit.
+   * moments; if so, the function runs again, whether it returns or throws.
    */
   public Optional<Entry> get(ByteString key) {
     return seen.computeIfAbsent(key, read);

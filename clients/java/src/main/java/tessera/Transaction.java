@@ -189,6 +189,10 @@ public final class Transaction {
     return steps.getOperationsCount();
   }
 
+  boolean writes() {
+    return writes;
+  }
+
   /** Makes what every sending of one call carries. */
   Request<TransactRequest, TransactResponse> seal() {
     return seal(id, id != null, Map.of());
@@ -199,7 +203,14 @@ public final class Transaction {
       RequestId given, boolean isInDoubt, Map<ByteString, Version> premises) {
     if (id != null && !id.equals(given)) {
       throw RejectedException.invalid("all tries have one id, so give it to readThenWrite");
-    } else if (given != null && !writes && premises.isEmpty()) {
+    }
+    return sealAs(given, isInDoubt, premises);
+  }
+
+  /** The same, whatever id it has itself. */
+  Request<TransactRequest, TransactResponse> sealAs(
+      RequestId given, boolean isInDoubt, Map<ByteString, Version> premises) {
+    if (given != null && !writes && premises.isEmpty()) {
       throw RejectedException.invalid(
           "a transaction that only reads has no outcome, so give it no id");
     }

@@ -2,7 +2,6 @@ package tessera;
 
 import static tessera.Pace.MILLISECOND;
 
-import io.grpc.Status.Code;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,34 +31,85 @@ final class Tries {
 
   Receipt run(Function<Reads, Transaction> decide) {
     for (long pause = MILLISECOND; ; pause = Math.min(PAUSE_MAX, 2 * pause)) {
-      Request<?, TransactResponse> request;
       try {
-        Reads reads = new Reads(key -> bounded().get(key));
-        request = decide.apply(reads).seal(id, isInDoubt, reads.versions());
-      } catch (Exception e) { // Kotlin and Lombok throw checked ones from any function.
-        Optional<Receipt> earlier = abandon(e);
-        if (earlier.isEmpty()) {
-          throw e;
-        }
-        return earlier.get();
-      }
-      id = request.id();
-      try {
-        return bounded().send(request);
-      } catch (RejectedException e) {
-        // A rejection speaks for this try alone. Only a saved id can be another transaction's.
-        if (isSaved && e.code() == Code.ALREADY_EXISTS) {
-          throw e;
-        }
-        return abandon(e).orElseThrow(() -> e);
+        return tryOnce(decide);
       } catch (NotAppliedException e) {
-        pauseIfStale(e, e.reason, pause);
+        pauseIfStale(isInDoubt ? new UnknownOutcomeException(id, e.reason) : e, e.reason, pause);
       } catch (UnknownOutcomeException e) {
-        // A premise that a key is absent can come true again, and let a late sending run.
-        isInDoubt = true;
         pauseIfStale(e, e.reason, pause);
       }
     }
+  }
+
+  private Receipt tryOnce(Function<Reads, Transaction> decide) {
+    Reads reads = new Reads(key -> bounded().get(key));
+    try {
+      return commit(decide.apply(reads), reads);
+    } catch (Exception | AssertionError e) { // Kotlin and Lombok throw checked ones from anywhere.
+      if (e instanceof NotAppliedException
+          || e instanceof UnknownOutcomeException unknown && unknown.id().equals(id)) {
+        throw e;
+      }
+      confirm(reads);
+      // It may have failed because an earlier try has been applied and has emptied the account.
+      Optional<Receipt> earlier = settle();
+      if (earlier.isEmpty()) {
+        throw e;
+      }
+      return earlier.get();
+    }
+  }
+
+  private Receipt commit(Transaction decided, Reads reads) {
+    if (!decided.writes() && !isSaved) {
+      // Under an earlier try's id, a resend would be a replay, which has no results.
+      Optional<Receipt> earlier = settle();
+      if (earlier.isPresent()) {
+        return earlier.get();
+      }
+      id = null;
+      isInDoubt = false;
+    }
+    Receipt receipt = send(decided.seal(id, isInDoubt, reads.versions()));
+    return receipt.isReplayed() && receipt.isCommitted() && !decided.writes()
+        ? new Receipt(receipt.outcome(), receipt.id(), true, read(decided, reads).results())
+        : receipt;
+  }
+
+  private Receipt send(Request<?, TransactResponse> request) {
+    id = request.id();
+    try {
+      return bounded().send(request);
+    } catch (UnknownOutcomeException e) {
+      // A premise that a key is absent can come true again, and let a late sending run.
+      isInDoubt = true;
+      throw e;
+    }
+  }
+
+  private Receipt read(Transaction transaction, Reads reads) {
+    return bounded().send(transaction.sealAs(null, false, reads.versions()));
+  }
+
+  /** Throws if what was read may never have held together. */
+  private void confirm(Reads reads) {
+    try {
+      if (reads.versions().size() > 1) {
+        read(new Transaction(), reads);
+      }
+    } catch (RejectedException expected) {
+      // With more premises than fit in a request, no try could commit either.
+    }
+  }
+
+  /** Returns the receipt of a try that has run. If there is none, none ever will. */
+  private Optional<Receipt> settle() {
+    if (!isInDoubt) {
+      return Optional.empty();
+    }
+    return Optional.of(bounded().outcome(id))
+        .filter(outcome -> outcome.verdict() != Verdict.CANCELLED)
+        .map(outcome -> new Receipt(outcome, Optional.of(id), true, List.of()));
   }
 
   private Client bounded() {
@@ -71,20 +121,5 @@ final class Tries {
       throw failure;
     }
     LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pause));
-  }
-
-  /**
-   * Ends a call that cannot make another try. That may be because an earlier one has been applied
-   * and has, say, emptied the account. So this cancels the id, or returns that try's receipt.
-   */
-  private Optional<Receipt> abandon(Exception cause) {
-    if (!isInDoubt) {
-      return Optional.empty();
-    } else if (cause instanceof NotAppliedException failedRead) {
-      throw new UnknownOutcomeException(id, failedRead.reason);
-    }
-    return Optional.of(bounded().outcome(id))
-        .filter(outcome -> outcome.verdict() != Verdict.CANCELLED)
-        .map(outcome -> new Receipt(outcome, Optional.of(id), true, List.of()));
   }
 }

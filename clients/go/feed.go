@@ -70,9 +70,14 @@ type FeedWrite struct {
 // Follow yields the change feed from any of these servers of `tessera feed serve`, and goes on from the same
 // place when one fails. A batch comes at least once a second, even if it is empty. It ends only with an error:
 // a [RejectedError] if the feed cannot go on, or a [NotAppliedError] if no server answers or the context ends.
+// It serves one loop at a time, and another loop goes on after the last batch.
 func Follow(ctx context.Context, addresses []string, options FeedOptions) iter.Seq2[FeedBatch, error] {
 	return func(yield func(FeedBatch, error) bool) {
-		if err := follow(ctx, addresses, options, func(batch FeedBatch) bool { return yield(batch, nil) }); err != nil {
+		take := func(batch FeedBatch) bool {
+			options.After = batch.Cursor
+			return yield(batch, nil)
+		}
+		if err := follow(ctx, addresses, options, take); err != nil {
 			yield(FeedBatch{}, err)
 		}
 	}

@@ -3,6 +3,8 @@ package tessera
 import (
 	"cmp"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,24 +16,33 @@ const (
 	keyBytesMax     = 4096
 	requestBytesMax = 2 << 20
 	usualScanLimit  = 1000
-	usualStepsBytes = 320
+	usualStepsBytes = 344
 )
 
 // Transaction holds guards, which must all hold, and operations, which then run in order.
 // Each method adds to it and returns it. Keys may hold any bytes. Values are copied at once.
-// A transaction may be run any number of times.
+// A transaction may be run any number of times. A copy of it, as in payment := *debit, goes its own way.
 type Transaction struct {
 	id *RequestID
 	// A TransactRequest without its id. The numbers in the methods are those of the contract's fields.
 	steps      []byte
 	operations int
+	// Copies share the room behind the steps. This is how many steps it holds, and how many are this copy's.
+	held  *atomic.Int64
+	count int64
 	// The first key that is written, or else the first that is read.
 	home               string
 	writes, hasPremise bool
 }
 
 // NewTransaction returns an empty transaction.
-func NewTransaction() *Transaction { return &Transaction{steps: make([]byte, 0, usualStepsBytes)} }
+func NewTransaction() *Transaction {
+	room := new(struct {
+		held  atomic.Int64
+		bytes [usualStepsBytes]byte
+	})
+	return &Transaction{steps: room.bytes[:0], held: &room.held}
+}
 
 // WithID sets the id. Without one, a transaction gets a fresh id each time that it is run, at home
 // on the first key that it writes. An earlier call may have sent an id that is given here, so a call
@@ -130,7 +141,7 @@ func (t *Transaction) guard(key string, test field) *Transaction {
 	if t.home == "" && t.operations == 0 {
 		t.home = key
 	}
-	t.steps = appendKeyed(t.steps, guardsField, key, test)
+	t.steps = appendKeyed(t.claim(), guardsField, key, test)
 	return t
 }
 
@@ -146,8 +157,18 @@ func (t *Transaction) operation(kind protowire.Number, key string, rest ...field
 		t.home = key
 	}
 	size := protowire.SizeTag(kind) + protowire.SizeBytes(sizeKeyed(key, rest))
-	t.steps = appendKeyed(appendHead(t.steps, operationsField, size), kind, key, rest...)
+	t.steps = appendKeyed(appendHead(t.claim(), operationsField, size), kind, key, rest...)
 	return t
+}
+
+// claim returns the steps, with the right to append one. Only the first copy to ask may do so in place.
+func (t *Transaction) claim() []byte {
+	if t.count++; t.held != nil && t.held.CompareAndSwap(t.count-1, t.count) {
+		return t.steps
+	}
+	t.held = new(atomic.Int64)
+	t.held.Store(t.count)
+	return slices.Clip(t.steps)
 }
 
 // seal makes the bytes that every sending of one call carries.

@@ -13,6 +13,7 @@ from threading import Lock
 from . import _threads
 from ._call import Call
 from ._errors import Error, Rejected, Unknown
+from ._forks import forks
 from ._link import ROUTING, Link
 from ._pace import Pace
 from ._routing import Routing
@@ -30,6 +31,7 @@ class Cluster:
     def __init__(
         self, seeds: Iterable[str], certs: Path | None, timeout: float, slow: float, id: str | None
     ) -> None:
+        forks.check()
         self.id = id
         """The cluster that was asked for, or else the one whose map came first."""
         self.routing = Routing()

@@ -14,6 +14,7 @@ from typing import cast
 import grpc
 
 from ._errors import NotApplied, Rejected
+from ._forks import forks
 from ._link import CHANNEL_OPTIONS, is_refused, read_certificates
 from ._receipt import Verdict
 from ._transaction import Data, RequestId, encode
@@ -84,37 +85,41 @@ class Feed:
         self._failed_at: float | None = None
 
     def __iter__(self) -> Iterator[FeedBatch]:
-        while True:
-            address, tls = self._addresses[0], self._credentials()
-            with (
-                grpc.secure_channel(address, tls, OPTIONS)
-                if tls
-                else grpc.insecure_channel(address, OPTIONS) as channel
-            ):
-                follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
-                try:
-                    yield from map(self._read, follow(self._request.SerializeToString()))
-                    self._pass_over("the server ended the feed")
-                except grpc.RpcError as error:
-                    self._fail(error)
-            time.sleep(REDIAL_PAUSE)
+        forks.check()
+        with forks.held_back(is_endless=True):
+            while True:
+                address, tls = self._addresses[0], self._credentials()
+                with (
+                    grpc.secure_channel(address, tls, OPTIONS)
+                    if tls
+                    else grpc.insecure_channel(address, OPTIONS) as channel
+                ):
+                    follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
+                    try:
+                        yield from map(self._read, follow(self._request.SerializeToString()))
+                        self._pass_over("the server ended the feed")
+                    except grpc.RpcError as error:
+                        self._fail(error)
+                time.sleep(REDIAL_PAUSE)
 
     async def __aiter__(self) -> AsyncIterator[FeedBatch]:
-        while True:
-            address, tls = self._addresses[0], self._credentials()
-            async with (
-                grpc.aio.secure_channel(address, tls, OPTIONS)
-                if tls
-                else grpc.aio.insecure_channel(address, OPTIONS) as channel
-            ):
-                follow: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
-                try:
-                    async for message in follow(self._request.SerializeToString()):
-                        yield self._read(message)
-                    self._pass_over("the server ended the feed")
-                except grpc.RpcError as error:
-                    self._fail(error)
-            await asyncio.sleep(REDIAL_PAUSE)
+        forks.check()
+        with forks.held_back(is_endless=True):
+            while True:
+                address, tls = self._addresses[0], self._credentials()
+                async with (
+                    grpc.aio.secure_channel(address, tls, OPTIONS)
+                    if tls
+                    else grpc.aio.insecure_channel(address, OPTIONS) as channel
+                ):
+                    follow: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
+                    try:
+                        async for message in follow(self._request.SerializeToString()):
+                            yield self._read(message)
+                        self._pass_over("the server ended the feed")
+                    except grpc.RpcError as error:
+                        self._fail(error)
+                await asyncio.sleep(REDIAL_PAUSE)
 
     def _credentials(self) -> grpc.ChannelCredentials | None:
         return grpc.ssl_channel_credentials(*read_certificates(self._certs)) if self._certs else None

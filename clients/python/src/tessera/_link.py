@@ -17,6 +17,7 @@ from typing import TypeAlias
 import grpc
 
 from ._batch import Batcher, Failure
+from ._forks import forks
 from ._transaction import Transaction, seal
 from ._trials import Trials
 
@@ -53,6 +54,8 @@ CHANNEL_OPTIONS = (
     # Only this client knows which failures leave a request in doubt.
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),
+    # Otherwise channels share connections, even those from before a fork.
+    ("grpc.use_local_subchannel_pool", 1),
 )
 
 Sending: TypeAlias = "grpc.Future[bytes] | asyncio.Future[bytes]"
@@ -122,9 +125,15 @@ class Link:
             if answer is not None:
                 answer.add_done_callback(ended)
                 return answer
-        call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
         metadata = self._metadata() + ((("tessera-probe", "1"),) if skippable else ())
-        sending = call.future(body, timeout=timeout, metadata=metadata)
+        use = forks.enter()
+        try:
+            call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
+            sending = call.future(body, timeout=timeout, metadata=metadata)
+            sending.add_done_callback(lambda _: forks.leave(use))
+        except BaseException:
+            forks.leave(use)
+            raise
         sending.add_done_callback(ended)
         return sending
 
@@ -174,15 +183,18 @@ class Link:
         self.send(TRANSACT, probe_body(near), timeout, ended)
 
     def close(self) -> None:
-        self._channel.close()
+        with forks.held_back():
+            self._channel.close()
 
     def _metadata(self) -> tuple[tuple[str, str], ...]:
         return (("tessera-cluster", cluster),) if (cluster := self._cluster()) else ()
 
     def _stream(self, batch: bytes, timeout: float) -> Iterator[bytes]:
-        call: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(TRANSACT_STREAM)
+        call: grpc.UnaryStreamMultiCallable[bytes, bytes]
         try:
-            yield from call(batch, timeout=timeout, metadata=self._metadata())
+            with forks.held_back():
+                call = self._channel.unary_stream(TRANSACT_STREAM)
+                yield from call(batch, timeout=timeout, metadata=self._metadata())
         except grpc.RpcError as error:
             code, message = _judge(error)
             raise Failure(code if code in FOR_A_WHOLE_STREAM else grpc.StatusCode.UNKNOWN, message) from None
@@ -197,6 +209,7 @@ class Link:
             self._certificates = certificates
             self._channel = self._dial()
 
+    @forks.held_back()
     def _dial(self) -> grpc.Channel:
         if self._certificates is None:
             return grpc.insecure_channel(self.address, CHANNEL_OPTIONS)

@@ -1,14 +1,14 @@
 //! The flags that every command takes, and its one result on stdout, for people or as JSON.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use tabwriter::TabWriter;
 use tessera_access::CLIENT_PORT;
 use tessera_client::{ClusterId, parse_cluster};
 
-use crate::{address, config};
+use crate::{address, config, stdout};
 
 /// The flags that every command takes.
 #[derive(clap::Args)]
@@ -34,15 +34,15 @@ pub struct Common {
 }
 
 impl Common {
-    /// Tabs in the text separate columns. A reader that has gone away, as `head` does, is no failure.
+    /// Tabs in the text separate columns.
     pub fn print(&self, json: serde_json::Value, text: impl Display) {
-        let mut stdout = io::stdout().lock();
-        if self.json {
-            _ = writeln!(stdout, "{json}");
-        } else {
+        stdout::print(|stdout| {
+            if self.json {
+                return writeln!(stdout, "{json}");
+            }
             let mut columns = TabWriter::new(stdout);
-            _ = text.to_string().lines().try_for_each(|line| writeln!(columns, "{line}"));
-            _ = columns.flush();
-        }
+            text.to_string().lines().try_for_each(|line| writeln!(columns, "{line}"))?;
+            columns.flush()
+        });
     }
 }

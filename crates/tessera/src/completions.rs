@@ -1,11 +1,11 @@
 //! `tessera completions`: made from the command line's own definition, so they are never out of date.
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use clap::CommandFactory;
 use clap_complete::Shell;
 
-use crate::Cli;
+use crate::{Cli, stdout};
 
 /// Print a script that makes a shell complete this command
 #[derive(clap::Args)]
@@ -21,6 +21,6 @@ pub struct Args {
 pub fn run(Args { shell }: Args) -> anyhow::Result<()> {
     let mut script = vec![];
     clap_complete::generate(shell, &mut Cli::command(), "tessera", &mut script);
-    _ = io::stdout().write_all(&script);
+    stdout::print(|stdout| stdout.write_all(&script));
     Ok(())
 }

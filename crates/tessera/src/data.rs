@@ -74,7 +74,7 @@ pub enum Command {
         /// One step in each argument [default: one in each line of stdin]
         steps: Vec<Step>,
         /// Send it under this id, so that it runs at most once however often the command is run
-        #[arg(long, num_args = 2, value_names = ["HOME_KEY", "UUID"])]
+        #[arg(long, num_args = 2, action = clap::ArgAction::Set, value_names = ["HOME_KEY", "UUID"])]
         id: Vec<String>,
     },
     /// Say what became of a transaction; one that has not run is cancelled, so the answer is final

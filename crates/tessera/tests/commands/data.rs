@@ -101,3 +101,53 @@ async fn an_id_that_is_pasted_from_a_log_is_the_same() {
         assert_eq!(dev.run(&command).succeeds(), "committed", "{logged}");
     }
 }
+
+#[test]
+fn an_id_that_is_given_twice_is_refused() {
+    let id = format!("--id a {}", Uuid::now_v7());
+    tessera(&format!("txn {id} {id} --addr 127.0.0.1:1")).fails(2, "multiple times");
+}
+
+#[test]
+fn an_argument_that_looks_like_help_is_no_success() {
+    let outcomes = ["-hQ9x", "-h", "--help"].map(|key| format!("outcome {key} {}", Uuid::now_v7()));
+    let others = [
+        "put a -hQ9x",
+        "put a -h",
+        "put -h a",
+        "put -h -h",
+        "put -hQ9x help",
+        "delete -hQ9x",
+        "delete -hh",
+        "scan a -h",
+        "scan --prefix -hQ9x",
+        "scan --prefix -h",
+        "node remove -host",
+    ];
+    for line in outcomes.iter().map(String::as_str).chain(others) {
+        tessera(&format!("--addr 127.0.0.1:1 {line}")).fails(2, "error");
+    }
+    for line in ["-h", "help", "help put", "put -h", "range --help", "range move -h", "serve --small --help"]
+    {
+        assert!(tessera(line).succeeds().contains("Usage:"), "{line}");
+    }
+    assert!(tessera("--version").succeeds().starts_with("tessera "));
+}
+
+#[test]
+fn output_that_is_lost_is_no_success() {
+    let dev = Dev::start("--nodes 3");
+    for line in
+        ["put a 1", "get a", "get a --json", "scan", "status", "completions bash", "--help", "--version"]
+    {
+        let run = |stdout: std::process::Stdio| {
+            let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tessera"));
+            command.args(line.split(' ')).env("TESSERA_ADDR", dev.address()).stdout(stdout).output().unwrap()
+        };
+        let full = run(std::fs::File::create("/dev/full").unwrap().into());
+        assert_eq!(full.status.code(), Some(1), "{line}");
+        assert!(String::from_utf8_lossy(&full.stderr).contains("output cannot be written"), "{full:?}");
+        let (_, unread) = std::io::pipe().unwrap();
+        assert!(run(unread.into()).status.success(), "{line}");
+    }
+}

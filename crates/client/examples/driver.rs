@@ -7,23 +7,45 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tessera_client::feed::{self, Feed};
 use tessera_client::{Client, Error, Options, Reads, RequestId, Tls, Transaction, Uuid, Verdict};
+use tonic::Code;
+
+const YEAR_2100_MS: u64 = 4_102_444_800_000;
 
 async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
     let &[verb, payer, payee, counter, uuid] = words else { panic!("{words:?} is no command") };
     let id = uuid.parse().ok().map(|uuid| RequestId { home_key: payer.to_owned().into(), uuid });
     let transfer = || Transaction::new().if_at_least(payer, 1).add_quietly(payer, -1).add_quietly(payee, 1);
+    let [mut payment, _] = ["x", "y"].map({
+        let common = transfer();
+        move |mark| common.clone().append(counter, mark)
+    });
+    if verb == "pay-in-time" {
+        payment = payment.if_before(YEAR_2100_MS);
+    }
+    let own_error = |message: &str| Error::Rejected { code: Code::Unknown, message: message.into() };
     let decide = |reads: Reads| async move {
-        let marks = reads.get(counter).await?.unwrap_or_default();
-        Ok(transfer().put(counter, [&marks[..], b"x"].concat()))
+        let read = async |key| reads.get(key).await.map(Option::unwrap_or_default);
+        match verb {
+            "read-then-pay" => Ok(transfer().put(counter, [&read(counter).await?[..], b"x"].concat())),
+            "open-or-look" if read(counter).await?.is_empty() => {
+                Ok(Transaction::new().get(payer).put(counter, "x"))
+            }
+            "open-or-look" => Ok(Transaction::new().get(payer)),
+            "pay-if-equal" if read(payer).await? != read(payee).await? => Err(own_error("they differ")),
+            "pay-or-crash" if read(payer).await? != read(payee).await? => panic!("they differ"),
+            _ => Ok(transfer().append(counter, "x")),
+        }
     };
     let receipt = match (verb, id) {
-        ("pay", None) => client.transact(transfer().append(counter, "x")).await?,
-        ("pay", Some(id)) => client.transact(transfer().append(counter, "x").id(id)).await?,
-        ("read-then-pay", None) => client.read_then_write(decide).await?,
-        ("read-then-pay", Some(id)) => client.read_then_write_as(id, decide).await?,
         ("outcome", Some(id)) => return Ok(client.outcome(&id).await?.verdict),
-        _ => panic!("{words:?} is no command"),
+        ("pay" | "pay-in-time" | "pay-from-copy", None) => client.transact(payment).await?,
+        ("pay" | "pay-in-time" | "pay-from-copy", Some(id)) => client.transact(payment.id(id)).await?,
+        (_, None) => client.read_then_write(decide).await?,
+        (_, Some(id)) => client.read_then_write_as(id, decide).await?,
     };
+    if verb == "open-or-look" && receipt.entry(0).is_none() {
+        return Err(own_error("no results"));
+    }
     Ok(receipt.verdict)
 }
 
@@ -41,8 +63,13 @@ async fn main() -> Result<()> {
             tls: Some(Tls::load(certs)?),
             timeout,
         };
-        println!("{}", describe(follow(Feed::new([addresses], options)?).await));
-        return Ok(());
+        let mut feed = Feed::new([addresses], options)?;
+        loop {
+            println!("{}", describe(follow(&mut feed).await));
+            if io::stdin().lines().next().is_none() {
+                return Ok(());
+            }
+        }
     }
     let client = loop {
         match Client::connect_with([&addresses], Options { timeout, ..Options::default() }).await {
@@ -64,7 +91,7 @@ async fn answer(client: Client, line: String) {
     println!("{} {}", words[0], describe(run(&client, &words[1..]).await));
 }
 
-async fn follow(mut feed: Feed) -> Result<Verdict, Error> {
+async fn follow(feed: &mut Feed) -> Result<Verdict, Error> {
     loop {
         let batch = feed.next().await?;
         for it in batch.transactions {

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import sys
+from itertools import chain
 
-from python_driver import begin, describe, feed, show, tell
+from python_driver import PLAIN, begin, checked, compare, describe, feed, look, payment, show, tell
 from tessera import AsyncClient, AsyncReads, Error, NotApplied, Outcome, Transaction
 
 
@@ -12,19 +13,25 @@ async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: s
     transfer = begin(payer, payee, uuid)
 
     async def decide(reads: AsyncReads) -> Transaction:
-        return transfer.put(counter, (await reads.get(counter) or b"") + b"x")
+        if verb == "read-then-pay":
+            return transfer.put(counter, (await reads.get(counter) or b"") + b"x")
+        if verb == "open-or-look":
+            return look(payer, counter, await reads.get(counter))
+        if verb != "pay-unread":
+            compare(verb, await reads.get(payer), await reads.get(payee))
+        return payment(verb, transfer, counter)
 
     if transfer.id and verb == "outcome":
         return await client.outcome(transfer.id)
-    if verb == "pay":
-        return await client.transact(transfer.append(counter, "x"))
-    return await client.read_then_write(decide, id=transfer.id)
+    if verb in PLAIN:
+        return await client.transact(payment(verb, transfer, counter))
+    return checked(verb, await client.read_then_write(decide, id=transfer.id))
 
 
 async def answer(client: AsyncClient, number: str, *words: str) -> None:
     try:
         tell(number, await run(client, *words))
-    except Error as error:
+    except (Error, ValueError) as error:
         tell(number, error)
 
 
@@ -41,11 +48,13 @@ async def main() -> None:
 
 
 async def follow() -> None:
-    try:
-        async for batch in feed():
-            show(batch)
-    except Error as error:
-        print(describe(error))
+    batches = feed()
+    for _ in chain(["first"], sys.stdin):
+        try:
+            async for batch in batches:
+                show(batch)
+        except Error as error:
+            print(describe(error), flush=True)
 
 
 if __name__ == "__main__":

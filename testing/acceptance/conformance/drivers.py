@@ -1,4 +1,4 @@
-"""Each language's client, behind a small program that takes commands on stdin. To add one, list it in `clients`.
+"""Each language's client, behind a small program that takes commands on stdin. To add one, list it in `NAMES` and `clients`.
 
 A driver's arguments are the addresses, with commas between, and the timeout of each call in milliseconds. It makes one
 client, trying until that works. It runs all commands at once, each as one call, and never sends anything again itself.
@@ -8,12 +8,23 @@ client, trying until that works. It runs all commands at once, each as one call,
     NUMBER read-then-pay PAYER PAYEE COUNTER UUID   the same, but read COUNTER first, and put it back with an "x" more
     NUMBER outcome PAYER PAYEE COUNTER UUID         ask for the final outcome
 
+These take the same words:
+
+    pay-in-time     pay, with the guard that it is before 2100
+    pay-from-copy   pay, from the first of two copies of the transfer, of which the second appends "y"
+    pay-unread      pay through read-then-write, with a function that reads nothing
+    pay-if-equal    the function reads PAYER and then PAYEE, and fails with an error of its own if they differ
+    pay-or-crash    the same, but it panics or fails an assertion
+    open-or-look    the function reads COUNTER, and returns a get of PAYER, and a put of "x" if COUNTER is absent;
+                    the answer is `rejected` if the receipt lacks PAYER
+
 The id's home key is PAYER. If UUID is `-`, the client makes the id. The answer is one line, which may go on with a cause:
 
     NUMBER committed | declined | cancelled | not-applied | rejected | unknown UUID
 
 With the further arguments CERTS CURSOR SINCE PART PARTS PREFIX..., a driver follows the feed instead. It prints a line for each
 transaction, one after each batch, and one when the feed ends. Keys, values and versions are hexadecimal, and a hidden id is `-`.
+Once the feed has ended, a line on stdin makes it loop over the same feed again.
 
     CURSOR VERSION HOME/UUID VERDICT KEY=VALUE DELETED_KEY ...
     resolved TIME
@@ -33,6 +44,7 @@ from golang import MODULE, built, go
 from maven import LIBRARIES, PROJECT, java
 
 Command = list[str | Path]
+NAMES = "asyncio", "batches", "go", "java", "python", "rust"
 
 
 def clients() -> dict[str, Command]:

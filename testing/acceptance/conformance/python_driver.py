@@ -3,6 +3,8 @@
 import contextlib
 import os
 import sys
+from copy import copy
+from itertools import chain
 from threading import Thread
 
 from tessera import (
@@ -13,6 +15,7 @@ from tessera import (
     NotApplied,
     Outcome,
     Reads,
+    Receipt,
     RequestId,
     Transaction,
     Unknown,
@@ -20,6 +23,8 @@ from tessera import (
 )
 
 VERDICTS = {Verdict.COMMITTED: "committed", Verdict.CANCELLED: "cancelled"}
+PLAIN = "pay", "pay-in-time", "pay-from-copy"
+YEAR_2100_MS = 4_102_444_800_000
 
 
 def begin(payer: str, payee: str, uuid: str) -> Transaction:
@@ -27,20 +32,47 @@ def begin(payer: str, payee: str, uuid: str) -> Transaction:
     return Transaction(id).if_at_least(payer, 1).add(payer, -1, quiet=True).add(payee, 1, quiet=True)
 
 
+def payment(verb: str, transfer: Transaction, counter: str) -> Transaction:
+    first, _ = (copy(transfer).append(counter, mark) for mark in "xy")
+    return first.if_before(YEAR_2100_MS) if verb == "pay-in-time" else first
+
+
+def compare(verb: str, one: bytes | None, other: bytes | None) -> None:
+    assert one == other or verb == "pay-if-equal"
+    if one != other:
+        raise ValueError("they differ")
+
+
+def look(payer: str, counter: str, marks: bytes | None) -> Transaction:
+    return Transaction().get(payer) if marks else Transaction().get(payer).put(counter, "x")
+
+
+def checked(verb: str, receipt: Receipt) -> Receipt:
+    if verb == "open-or-look" and not receipt.entry(0):
+        raise ValueError("no results")
+    return receipt
+
+
 def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
     id = (transfer := begin(payer, payee, uuid)).id
 
     def decide(reads: Reads) -> Transaction:
-        return transfer.put(counter, (reads.get(counter) or b"") + b"x")
+        if verb == "read-then-pay":
+            return transfer.put(counter, (reads.get(counter) or b"") + b"x")
+        if verb == "open-or-look":
+            return look(payer, counter, reads.get(counter))
+        if verb != "pay-unread":
+            compare(verb, reads.get(payer), reads.get(payee))
+        return payment(verb, transfer, counter)
 
     if id and verb == "outcome":
         return client.outcome(id)
-    if verb == "pay":
-        return client.transact(transfer.append(counter, "x"))
-    return client.read_then_write(decide, id=id)
+    if verb in PLAIN:
+        return client.transact(payment(verb, transfer, counter))
+    return checked(verb, client.read_then_write(decide, id=id))
 
 
-def describe(ending: Outcome | Error) -> str:
+def describe(ending: Outcome | Exception) -> str:
     match ending:
         case Outcome():
             return VERDICTS.get(ending.verdict, "declined")
@@ -52,14 +84,14 @@ def describe(ending: Outcome | Error) -> str:
             return f"rejected {ending!r}"
 
 
-def tell(number: str, ending: Outcome | Error) -> None:
+def tell(number: str, ending: Outcome | Exception) -> None:
     os.write(1, f"{number} {describe(ending)}\n".encode())
 
 
 def answer(client: Client, number: str, *words: str) -> None:
     try:
         tell(number, run(client, *words))
-    except Error as error:
+    except (Error, ValueError) as error:
         tell(number, error)
 
 
@@ -100,11 +132,13 @@ def show(batch: FeedBatch) -> None:
 
 
 if __name__ == "__main__" and sys.argv[3:]:
-    try:
-        for batch in feed():
-            show(batch)
-    except Error as error:
-        print(describe(error))
+    batches = feed()
+    for _ in chain(["first"], sys.stdin):
+        try:
+            for batch in batches:
+                show(batch)
+        except Error as error:
+            print(describe(error), flush=True)
 elif __name__ == "__main__":
     client = connect()
     for line in sys.stdin:

@@ -20,10 +20,15 @@ class Follower:
     def __init__(self, stack: ExitStack, command: Command) -> None:
         self.lines: list[str] = []
         self.resolved, self.ending = 0, ""
-        self._process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         stack.callback(self._process.wait)
         stack.callback(self._process.kill)
         Thread(target=self._listen, daemon=True).start()
+
+    def loop_again(self) -> None:
+        self.lines.pop()
+        self.ending = ""
+        print(file=self._process.stdin, flush=True)
 
     def _listen(self) -> None:
         for line in self._process.stdout or ():
@@ -31,6 +36,8 @@ class Follower:
                 self.resolved = int(line.split()[1])
             else:
                 self.lines.append(line.rstrip())
+            if line.startswith(("rejected", "not-applied")):
+                self.ending = line
         self.ending = "".join(self.lines[-1:]) or f"it ended with {self._process.wait()}"
 
 
@@ -134,6 +141,27 @@ def test_servers_that_die_go_silent_or_lose_the_archive(secured: Cluster, stack:
             "resumed": rest[name].lines == whole[-19:],
         }
         assert all(checks.values()), (name, checks)
+
+
+def test_a_second_loop_goes_on_after_the_first(secured: Cluster, stack: ExitStack) -> None:
+    archived = Archived(secured, stack)
+    since = archived.now()
+    secured.tessera("put first 1")
+    # Until the servers listen, a short timeout could end the first loop.
+    reach(middle := archived.now(), [follow(stack, archived.addresses, secured.admin, f"{since} 0 1")])
+    followers = follow(stack, archived.addresses, secured.admin, f"{since} 0 1", timeout=10)
+    reach(middle, [followers])
+    for server in archived.servers:
+        server.kill()
+    eventually(lambda: all(it.ending.startswith("not-applied") for it in followers.values()))
+    archived.restart(0)
+    secured.tessera("put second 2")
+    for it in followers.values():
+        it.loop_again()
+    reach(until := archived.now(), [followers])
+    whole = spell(archived.transactions(since, until), b"")
+    assert len(whole) == 2
+    assert {name: it.lines for name, it in followers.items()} == dict.fromkeys(followers, whole)
 
 
 def test_refusals_end_the_feed_and_say_why(secured: Cluster, stack: ExitStack) -> None:

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,27 +21,58 @@ func run(client *tessera.Client, verb, payer, payee, counter, saved string) (tes
 	transfer := func() *tessera.Transaction {
 		return tessera.NewTransaction().IfAtLeast(payer, 1).AddQuietly(payer, -1).AddQuietly(payee, 1)
 	}
-	decide := func(ctx context.Context, reads *tessera.Reads) (*tessera.Transaction, error) {
-		marks, err := reads.Get(ctx, counter)
-		if marks == nil {
-			marks = &tessera.Entry{}
+	payment := transfer().Append(counter, []byte("x"))
+	switch verb {
+	case "pay-in-time":
+		payment.IfBefore(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+	case "pay-from-copy":
+		common := transfer()
+		first, second := *common, *common
+		payment = first.Append(counter, []byte("x"))
+		second.Append(counter, []byte("y"))
+	}
+	decide := func(ctx context.Context, reads *tessera.Reads) (decided *tessera.Transaction, err error) {
+		read := func(key string) string {
+			entry, failure := reads.Get(ctx, key)
+			err = cmp.Or(err, failure)
+			return string(cmp.Or(entry, &tessera.Entry{}).Value)
 		}
-		return transfer().Put(counter, append(marks.Value, 'x')), err
+		switch decided = payment; verb {
+		case "read-then-pay":
+			decided = transfer().Put(counter, []byte(read(counter)+"x"))
+		case "open-or-look":
+			if decided = tessera.NewTransaction().Get(payer); read(counter) == "" {
+				decided.Put(counter, []byte("x"))
+			}
+		case "pay-if-equal":
+			if read(payer) != read(payee) {
+				err = cmp.Or(err, errors.New("they differ"))
+			}
+		case "pay-or-crash":
+			if read(payer) != read(payee) {
+				panic("they differ")
+			}
+		}
+		return decided, err
 	}
 	parsed, err := uuid.Parse(saved)
 	ctx, id, isSaved := context.Background(), tessera.RequestID{HomeKey: payer, UUID: parsed}, err == nil
+	isPlain := verb == "pay" || verb == "pay-in-time" || verb == "pay-from-copy"
 	var receipt tessera.Receipt
 	switch {
 	case verb == "outcome":
 		return client.Outcome(ctx, id)
-	case verb == "pay" && isSaved:
-		receipt, err = client.Transact(ctx, transfer().Append(counter, []byte("x")).WithID(id))
-	case verb == "pay":
-		receipt, err = client.Transact(ctx, transfer().Append(counter, []byte("x")))
+	case isPlain && isSaved:
+		receipt, err = client.Transact(ctx, payment.WithID(id))
+	case isPlain:
+		receipt, err = client.Transact(ctx, payment)
 	case isSaved:
 		receipt, err = client.ReadThenWriteAs(ctx, id, decide)
 	default:
 		receipt, err = client.ReadThenWrite(ctx, decide)
+	}
+	if verb == "open-or-look" && receipt.Entry(0) == nil {
+		err = cmp.Or(err, errors.New("no results"))
 	}
 	return receipt.Outcome, err
 }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"iter"
+	"os"
 	"strconv"
 	"time"
 
@@ -18,7 +21,15 @@ func follow(addresses string, timeout time.Duration, words []string) {
 		Certs: words[0], After: words[1], Since: time.Unix(0, number(2)),
 		Part: uint32(number(3)), Parts: uint32(number(4)), Prefixes: words[5:], Timeout: timeout,
 	}
-	for batch, err := range tessera.Follow(context.Background(), []string{addresses}, options) {
+	feed := tessera.Follow(context.Background(), []string{addresses}, options)
+	show(feed)
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		show(feed)
+	}
+}
+
+func show(feed iter.Seq2[tessera.FeedBatch, error]) {
+	for batch, err := range feed {
 		if err != nil {
 			fmt.Println(describe(tessera.Outcome{}, err))
 			return

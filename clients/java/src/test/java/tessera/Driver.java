@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -72,16 +74,34 @@ record Driver(Client client) {
     Function<Transaction, Transaction> transfer =
         it -> it.ifAtLeast(payer, 1).addQuietly(payer, -1).addQuietly(payee, 1);
     Function<Reads, Transaction> decide =
-        reads ->
-            transfer
-                .apply(new Transaction())
-                .put(counter, reads.get(counter).map(Entry::asText).orElse("") + "x");
+        reads -> {
+          Function<String, String> read = key -> reads.get(key).map(Entry::asText).orElse("");
+          if (verb.equals("read-then-pay")) {
+            return transfer.apply(new Transaction()).put(counter, read.apply(counter) + "x");
+          } else if (verb.equals("open-or-look")) {
+            Transaction look = new Transaction().get(payer);
+            return read.apply(counter).isEmpty() ? look.put(counter, "x") : look;
+          } else if (verb.equals("pay-unread") || read.apply(payer).equals(read.apply(payee))) {
+            return transfer.apply(new Transaction()).append(counter, "x");
+          } else if (verb.equals("pay-or-crash")) {
+            throw new AssertionError("they differ");
+          }
+          throw new IllegalStateException("they differ");
+        };
     if (verb.equals("outcome")) {
       return client.outcome(id);
-    } else if (verb.equals("pay")) {
+    } else if (Set.of("pay", "pay-in-time", "pay-from-copy").contains(verb)) {
+      // Java has no way to copy a transaction.
       Transaction payment = transfer.apply(id == null ? new Transaction() : new Transaction(id));
+      if (verb.equals("pay-in-time")) {
+        payment.ifBefore(Instant.parse("2100-01-01T00:00:00Z"));
+      }
       return client.transactAsync(payment.append(counter, "x")).join().outcome();
     }
-    return (id == null ? client.readThenWrite(decide) : client.readThenWrite(id, decide)).outcome();
+    Receipt receipt = id == null ? client.readThenWrite(decide) : client.readThenWrite(id, decide);
+    if (verb.equals("open-or-look") && receipt.entry(0).isEmpty()) {
+      throw new IllegalStateException("no results");
+    }
+    return receipt.outcome();
   }
 }

@@ -1,6 +1,10 @@
 package tessera;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +25,15 @@ final class FeedDriver {
             .part(Integer.parseInt(args[5]), Integer.parseInt(args[6]));
     Arrays.stream(args).skip(7).forEach(options::prefix);
     try (Feed feed = new Feed(args[0], options)) {
+      show(feed);
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .forEach(line -> show(feed));
+    }
+  }
+
+  private static void show(Feed feed) {
+    try {
       for (FeedBatch batch : feed) {
         batch.transactions().forEach(FeedDriver::print);
         System.out.println(

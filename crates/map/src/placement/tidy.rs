@@ -38,7 +38,7 @@ impl<'a> Ledger<'a> {
     }
 
     fn ranges_min(&self) -> usize {
-        self.staying * self.map.settings().autopilot.ranges_per_node_min
+        self.staying.saturating_mul(self.map.settings().autopilot.ranges_per_node_min)
     }
 
     fn approach(&self, range: &'a Range, goal: &Nodes) -> Option<Prospect<'a>> {

@@ -1,5 +1,6 @@
 //! The map and the plans made from it, driven through nothing but epochs.
 
+mod arbitrary;
 mod autopilot;
 mod changes;
 mod cluster;

@@ -6,7 +6,7 @@ use tessera_map::{Change, SettingsChange};
 
 use crate::cluster::Cluster;
 
-fn random_cluster(seed: u64) -> (Cluster, usize) {
+pub fn random_cluster(seed: u64) -> (Cluster, usize) {
     let mut rng = Rng::with_seed(seed);
     let (nodes, zones) = (rng.u32(3..24), rng.usize(1..6));
     let replicas = if nodes >= 5 && rng.u8(..4) == 0 { 5 } else { 3 };
@@ -14,7 +14,7 @@ fn random_cluster(seed: u64) -> (Cluster, usize) {
     (Cluster { rng, ..cluster }, zones)
 }
 
-fn disturb(cluster: &mut Cluster, zones: usize) {
+pub fn disturb(cluster: &mut Cluster, zones: usize) {
     let present = cluster.map.members().map(|member| member.id).filter(|&id| cluster.map.is_present(id));
     let node = cluster.rng.choice(Vec::from_iter(present)).unwrap();
     let zone = cluster.rng.usize(..=zones);

@@ -24,7 +24,7 @@ one its transactions are refused or time out, and its move waits. Both go on by 
   On three nodes with one restarted, the range committed again after 1.1 to 1.4 s if the third was frozen, 4 s if that one heard everything
   600 ms late, and 3 to 7 s if it was deaf but still talked. The last can take 16 s. One that answers probes and nothing else is waited for until it is stopped.
 - Under TLS, a member that has heard from a removed node while it was out of touch does not count until it has fresh copies, or until a range has needed it for 2 s. See [quarantine](../docs/recovery.md#removed-nodes).
-- A copy or a patch goes on from a bookmark if its source keeps restarting, but begins anew at each restart of its taker. While a holder is silent, up to 16 holes are patched one by one, and no restart undoes those. Otherwise a range that needs the copy waits. That is a [known issue](../docs/known-issues.md).
+- A copy or a patch goes on from a bookmark if its source keeps restarting, but begins anew at each restart of its taker. While a holder is silent, up to 16 holes are patched one by one, and no restart undoes those. Otherwise a range that needs the copy waits. That is a [known issue](../README.md#known-issues).
 - A transaction in doubt on a range without a majority holds up whatever conflicts with it on its other ranges, and
   their moves. What lines up behind it holds up its own keys in turn. Quiet adds pass one that is in doubt, if the balance covers them all. **With exact adds under a heavy, skewed load, most of the hot keys wait:** with two ranges of eight lost,
   [a fifth of Zipf transfers went on, and all the uniform ones that could](bystanders.md).
@@ -42,8 +42,8 @@ one its transactions are refused or time out, and its move waits. Both go on by 
 - A balance with an add in doubt cannot be read. A read that holds up quiet adds may be refused after 20 to 250 ms, and an older write with an unconfirmed scan in that range may then end as unknown.
   A scan over several ranges keeps its turn instead, so one that meets an add in doubt can stop the busy keys of those ranges for up to 5 s.
 - A range halts while two of its replicas differ and the third is away (see 12).
-- A key that is flooded through several nodes may commit nothing while its replicas are far apart or sync slowly. That is a [known issue](../docs/known-issues.md).
-- On nodes that are short of CPU, transactions over thousands of ranges can stop most payments, and overload can starve a read of all ranges or a change of the map. These are [known issues](../docs/known-issues.md).
+- A key that is flooded through several nodes may commit nothing while its replicas are far apart or sync slowly. That is a [known issue](../README.md#known-issues).
+- On nodes that are short of CPU, transactions over thousands of ranges can stop most payments, and overload can starve a read of all ranges or a change of the map. These are [known issues](../README.md#known-issues).
 - In the turn in which a split or a merge gives a replica its new span, it ignores requests for votes. Those attempts wait until they are sent again or recovered.
 - A move is turned back once a majority of the range's replicas have not heard its newcomer for 10 s, or it has not heard a majority of them.
 - Transactions that conflict and cross ranges run one after another, a message apart. Beyond that rate they are

@@ -266,7 +266,7 @@ All got through under half as many faults as runs of earlier builds did in that 
 | promises | what happened | cause |
 |---|---|---|
 | 46 | A minute after the load, five replicas still remembered one attempt of one range, and five of another. | Almost certainly the comparison in the background, whose pages are attempts. The check wants a moment at which no replica remembers any. One node held both ranges, had rows that were due, and had compared 72 pages. No attempt was stuck. But there is only one look at the counts, so a leak is not ruled out. |
-| 6, 12, 40, at 0f11c530 | `tessera check` was still making progress after 60 s, three times. Of some 225,000 ids in each cluster that had no verdict, 108,163 and 22,055 were not closed within 120 s. | Thirteen nodes and their clients saturated four cores. Just after a pause of all nodes in one cluster and a power cut of all in the other, both fell from up to 900 answers a second to between 80 and 450, and stayed there until the load stopped. That is a [known issue](../docs/known-issues.md). |
+| 6, 12, 40, at 0f11c530 | `tessera check` was still making progress after 60 s, three times. Of some 225,000 ids in each cluster that had no verdict, 108,163 and 22,055 were not closed within 120 s. | Thirteen nodes and their clients saturated four cores. Just after a pause of all nodes in one cluster and a power cut of all in the other, both fell from up to 900 answers a second to between 80 and 450, and stayed there until the load stopped. That is a [known issue](../README.md#known-issues). |
 | 40, at 7e66778e | For 89 s no `tessera check` passed in a whole cluster, and the last ended with 10: some replica was unchecked. None was blamed. | Not known, since the record kept only the start of the command's output. A quarter of all calls were being refused as overload, and the command gives a page up after six tries. In a calm cluster with five replicas and more load, 24 checks of 24 passed. |
 | 10, 12 | After power cuts, progress needed an operator's word. | The known price of the anchor. These waits were not compared with the faults one by one. |
 

@@ -34,7 +34,9 @@ CHECKS = [
     Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
 ]
 FAULTS = [
-    Stage("open-bugs", 8, "pytest -q testing/reproductions -k 'not test_fixed_bug' --jobs 8 --seconds 330"),
+    Stage(
+        "open-bugs", 12, "pytest -q testing/reproductions -k 'not test_fixed_bug' --jobs 12 --seconds 1500"
+    ),
     Stage("harness-scenarios", 6, "target/release/tessera-harness scenario"),
     Stage("harness", 6, "target/release/tessera-harness run --time 2m"),
     Stage("conformance", 6, ".ci/conformance"),

@@ -14,6 +14,8 @@ from enum import Enum
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+LIBRARY = HERE / "lib"
 CORES_EACH = 8
 SECONDS_EACH = 600
 # How long a script has to thaw and unmount its disks, once it is told to end.
@@ -62,6 +64,22 @@ def missing_privilege() -> str | None:
     return (probe.stderr.strip() or "unshare failed") if probe.returncode else None
 
 
+def tools(tessera: Path) -> dict[str, str]:
+    """The variables by which a script finds this build, its clients, and the compilers' caches."""
+    postgres = ROOT.glob("target/tools/postgres/usr/lib/postgresql/*/bin")
+    path = [tessera.parent, Path(sys.executable).parent, *postgres, os.environ["PATH"], "/usr/local/go/bin"]
+    caches = {"CARGO_HOME": ".cargo", "RUSTUP_HOME": ".rustup", "GOPATH": "go", "GOCACHE": ".cache/go-build"}
+    return {name: os.environ.get(name, str(Path.home() / usual)) for name, usual in caches.items()} | {
+        "PATH": os.pathsep.join(map(str, path)),
+        "CARGO_TARGET_DIR": f"{ROOT}/target/story-programs",
+        "CLASSPATH": f"{ROOT}/clients/java/target/classes:{ROOT}/clients/java/target/lib/*",
+        "PYTHONPATH": str(LIBRARY),
+        "PYTHONUNBUFFERED": "1",
+        "TESSERA_OLD": f"{ROOT}/target/83d66be6/target/release/tessera",
+        "TESSERA_REPO": str(ROOT),
+    }
+
+
 class Stage:
     def __init__(self, tessera: Path, logs: Path, jobs: int | None, seconds_in_all: float) -> None:
         cores = sorted(os.sched_getaffinity(0))
@@ -70,10 +88,7 @@ class Stage:
         for job in range(jobs):
             first = job * len(cores) // jobs
             self._free_cores.put({cores[(first + step) % len(cores)] for step in range(CORES_EACH)})
-        # The scripts find this build, and this Python, which has the client.
-        self._path = os.pathsep.join(
-            [str(tessera.parent), os.path.dirname(sys.executable), os.environ["PATH"]]
-        )
+        self._tools = tools(tessera)
         self._logs = logs
         self._deadline = time.monotonic() + seconds_in_all
         self._pool = ThreadPoolExecutor(jobs)
@@ -109,12 +124,7 @@ class Stage:
         log = self._logs / "-".join([Path(story.script).stem, *words])
         scratch = tempfile.mkdtemp(prefix="story-")
         # A script takes its settings from the environment, so it inherits none by accident.
-        environment = {
-            "PATH": self._path,
-            "TMPDIR": scratch,
-            "HOME": scratch,
-            "PYTHONUNBUFFERED": "1",
-        } | variables
+        environment = self._tools | {"TMPDIR": scratch, "HOME": scratch} | variables
         with log.open("w") as file:
             process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment, cwd=scratch

@@ -8,26 +8,22 @@ from concurrent.futures import Future
 
 import pytest
 
-from stage import HERE, Result, Story, Verdict
+from stage import HERE, LIBRARY, ROOT, Result, Story, Verdict
 from stories import OPEN_BUGS, OTHER_STORIES
 
-SCRIPTS = sorted(str(path.relative_to(HERE)) for kind in ("py", "sh") for path in HERE.glob(f"*/*.{kind}"))
+FILES = [path for kind in ("py", "sh") for path in HERE.glob(f"*/*.{kind}")]
+SCRIPTS = sorted(str(path.relative_to(HERE)) for path in FILES if path.parent != LIBRARY)
 ALL = [Story(script, settings) for script in SCRIPTS for settings in ["", *OTHER_STORIES.get(script, [])]]
-OPEN = {Story(script, settings): reason for script, settings, reason in OPEN_BUGS}
+OPEN = [Story(*line.split(maxsplit=1)) for line in OPEN_BUGS]
 
 
 class BugShowed(Exception):
     pass
 
 
-def expected_to_fail(story: Story) -> pytest.MarkDecorator:
-    """Not strictly, since a race that a script has to win can be lost."""
-    return pytest.mark.xfail(raises=BugShowed, strict=False, reason=OPEN[story])
-
-
-@pytest.mark.parametrize(
-    "story", [pytest.param(story, marks=expected_to_fail(story)) for story in OPEN], ids=str
-)
+# Not strictly, since a race that a script has to win can be lost.
+@pytest.mark.xfail(raises=BugShowed, strict=False)
+@pytest.mark.parametrize("story", OPEN, ids=str)
 def test_open_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
     result = results[story].result()
     if result.verdict is Verdict.BUG:
@@ -49,10 +45,10 @@ def test_tables_name_scripts_that_exist() -> None:
 
 
 def test_documents_name_the_open_bugs_and_no_others() -> None:
-    docs = HERE.parents[1] / "docs"
+    docs = ROOT / "docs"
     limits = (
         (docs / "promises.md").read_text().partition("## Outside the fault model")[2].partition("\n## ")[0]
     )
-    text = (docs / "known-issues.md").read_text() + limits
+    text = (ROOT / "README.md").read_text() + limits
     named = set(re.findall(r"testing/reproductions/([\w-]+/[\w.-]+)", text))
     assert named == {story.script for story in OPEN}

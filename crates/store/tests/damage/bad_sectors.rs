@@ -345,7 +345,7 @@ fn tables_that_cannot_be_opened_for_a_moment_or_in_an_outage_cost_no_row() {
     assert_eq!((disk.count_lost(), disk.store().applied_position() > Position(0)), (0, true));
 }
 
-/// An open bug: only tables and their manifest are done without. See docs/known-issues.md.
+/// An open bug: only tables and their manifest are done without. See the README.
 #[test]
 #[should_panic(expected = "the node ends at every start")]
 fn another_file_whose_inode_is_unreadable_does_not_end_the_node() {

@@ -261,7 +261,7 @@ fn all_rows_come_back_from_originals_that_have_given_up_room() {
     assert!(freed_bytes > 500_000, "only {freed_bytes} bytes were freed");
 }
 
-/// An open bug: all the rows are lost, so the originals need all their blocks. See docs/known-issues.md.
+/// An open bug: all the rows are lost, so the originals need all their blocks. See the README.
 #[test]
 #[should_panic(expected = "the originals have used up the room")]
 fn a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before() {

@@ -332,7 +332,7 @@ fn a_drain_from_slow_disks_ends_beside_overwrites_although_the_size_of_its_range
     panic!("{} copies were given up", cluster.count(Event::CopyOutrun));
 }
 
-/// An open bug. See docs/known-issues.md. The learner takes every write, and so would do as a replica.
+/// An open bug. See the README. The learner takes every write, and so would do as a replica.
 #[test]
 #[should_panic(expected = "the drain never ends")]
 fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {

@@ -73,7 +73,7 @@ def tools(tessera: Path) -> dict[str, str]:
         "PATH": os.pathsep.join(map(str, path)),
         "CARGO_TARGET_DIR": f"{ROOT}/target/story-programs",
         "CLASSPATH": f"{ROOT}/clients/java/target/classes:{ROOT}/clients/java/target/lib/*",
-        "PYTHONPATH": str(LIBRARY),
+        "PYTHONPATH": f"{LIBRARY}:{ROOT}/clients/python/examples",
         "PYTHONUNBUFFERED": "1",
         "TESSERA_OLD": f"{ROOT}/target/83d66be6/target/release/tessera",
         "TESSERA_REPO": str(ROOT),

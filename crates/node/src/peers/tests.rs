@@ -139,7 +139,8 @@ fn frame(message: &impl Serialize) -> Vec<u8> {
 const PROTOCOL: u32 = 8;
 
 fn greeting(version: u32) -> Vec<u8> {
-    [&b"tessera\n"[..], &version.to_le_bytes(), &[0], &8u64.to_le_bytes()].concat()
+    let newest = u64::from(ClusterVersion::NEWEST.number());
+    [&b"tessera\n"[..], &version.to_le_bytes(), &[0], &newest.to_le_bytes()].concat()
 }
 
 #[test]
@@ -273,8 +274,10 @@ fn a_connection_that_has_moved_needs_its_former_thread_no_more() {
 fn bad_bytes_close_their_connection_and_no_other() {
     let (sender, receiver) = (End::new(), End::new());
     let bad_frames = [vec![0xFF; 4], vec![0; 12], frame(&u64::MAX)];
-    let bad_greetings =
-        [b"GET / HTTP/1.1\r\n\r\n".to_vec(), [greeting(PROTOCOL + 2), frame(&"unheard")].concat()];
+    let bad_greetings = [
+        b"GET / HTTP/1.1\r\n\r\n".to_vec(),
+        [greeting(ClusterVersion::NEWEST.number() + 2), frame(&"unheard")].concat(),
+    ];
     for bytes in bad_frames.map(|frame| [greeting(PROTOCOL), frame].concat()).into_iter().chain(bad_greetings)
     {
         let mut stream = TcpStream::connect(&*receiver.address).unwrap();

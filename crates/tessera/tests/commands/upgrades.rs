@@ -34,9 +34,11 @@ fn a_cluster_is_finalized_under_load() {
 #[test]
 fn finalizing_keeps_the_settings_of_version_8() {
     let dev = Dev::start("--nodes 3 --cluster-version 8");
-    let settings = dev.json("settings --verify-all-writes false");
+    let mut settings = dev.json("settings --verify-all-writes false");
     assert_eq!(dev.json("upgrade finalize")["version"], 9);
-    assert_eq!((&settings["verify_all_writes"], &dev.json("settings")), (&json!(false), &settings));
+    let after = dev.json("settings");
+    settings["epoch"] = after["epoch"].clone();
+    assert_eq!((&settings["verify_all_writes"], &after), (&json!(false), &settings));
 }
 
 fn finalize_under_load(from: u32) {

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use tessera_budget::Failure;
 use tessera_protocol::{Exit, Shelved};
 
 #[derive(Debug, thiserror::Error)]
@@ -33,20 +34,12 @@ pub enum Error {
     Exit(Exit),
 }
 
-/// What to do if a call on a file failed for want of something other than a sound disk.
-fn shortage(cause: &str) -> Option<&'static str> {
-    let remedies = [
-        ("Too many open files in system", "raise the machine's limit on open files, fs.file-max"),
-        ("Too many open files", "raise the limit on open files (LimitNOFILE, or `ulimit -Hn`)"),
-        ("Cannot allocate memory", "give the node more memory"),
-    ];
-    remedies.into_iter().find(|(words, _)| cause.contains(words)).map(|(_, remedy)| remedy)
-}
-
 fn failure(action: &str, cause: &str) -> String {
-    match shortage(cause) {
-        Some(remedy) => format!("the node met a limit while {action}: {cause}; {remedy}, and start it again"),
-        None => format!(
+    match Failure::of_text(cause) {
+        Failure::Limit(remedy) => {
+            format!("the node met a limit while {action}: {cause}; {remedy}, and start it again")
+        }
+        Failure::NoRoom | Failure::Damage => format!(
             "the disk failed while {action}: {cause}; free some space, correct the folder's permissions \
              or replace the disk, and start the node again"
         ),
@@ -54,10 +47,9 @@ fn failure(action: &str, cause: &str) -> String {
 }
 
 impl Error {
-    /// Such a failure never ends a node. RocksDB gives its causes only as text, and C libraries word `EDQUOT` differently.
+    /// Such a failure never ends a node.
     pub fn is_lack_of_room(&self) -> bool {
-        let words = ["No space left on device", "Disk quota exceeded", "Quota exceeded"];
-        matches!(self, Self::Disk { cause, .. } if words.iter().any(|words| cause.contains(words)))
+        matches!(self, Self::Disk { cause, .. } if Failure::of_text(cause) == Failure::NoRoom)
     }
 
     /// What the process should exit with, numbered as in `sysexits.h`.
@@ -69,7 +61,7 @@ impl Error {
             | Self::Exit(Exit::Foreign(_) | Exit::MovedTooEarly(_) | Exit::RunsElsewhere(_)) => 65,
             Self::Listen { .. } => 69,
             Self::Thread(_) => 71,
-            Self::Disk { cause, .. } if shortage(cause).is_some() => 71,
+            Self::Disk { cause, .. } if matches!(Failure::of_text(cause), Failure::Limit(_)) => 71,
             Self::Disk { .. } => 74,
             Self::Locked(_) => 75,
             Self::Exit(_) => 77,

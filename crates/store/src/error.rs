@@ -64,6 +64,16 @@ impl From<rocksdb::Error> for Error {
     }
 }
 
+/// If one opening of a file fails and the next does not, RocksDB drops the cause and blames direct I/O, which the store never
+/// asks for. The failure has passed by then, so the store is opened again.
+pub(crate) fn with_true_cause<T>(open: impl Fn() -> Result<T, rocksdb::Error>) -> Result<T, rocksdb::Error> {
+    const TRIES: usize = 4;
+    (1..TRIES).fold(open(), |opened, _| match opened {
+        Err(error) if error.as_ref().contains("Direct I/O is not supported") => open(),
+        opened => opened,
+    })
+}
+
 /// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
 /// RocksDB gives the cause only as text, so a test of the node makes such a read fail.
 pub(crate) fn is_failed_read(cause: &str) -> bool {

@@ -8,7 +8,7 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::OnceLock;
 
 use rocksdb::LiveFile;
 
@@ -16,20 +16,21 @@ use crate::folder;
 
 pub struct Offered {
     folder: PathBuf,
-    is_kept: AtomicBool,
+    /// Why an offer has failed. Every later one fails with the same cause.
+    failure: OnceLock<String>,
 }
 
 impl Offered {
     pub fn under(parent: &Path) -> io::Result<Self> {
         let folder = parent.join("offered");
         fs::create_dir_all(&folder)?;
-        Ok(Self { folder, is_kept: false.into() })
+        Ok(Self { folder, failure: OnceLock::new() })
     }
 
     /// Returns a new link to each table. One offer at a time.
     pub fn offer(&self, tables: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
-        if self.is_kept.load(Relaxed) {
-            return Err(io::Error::other("an earlier table could not be adopted"));
+        if let Some(cause) = self.failure.get() {
+            return Err(io::Error::other(cause.clone()));
         }
         self.withdraw()?;
         let link = |(index, table)| {
@@ -40,8 +41,8 @@ impl Offered {
     }
 
     /// The last offer has failed, so its links must last until the store is next opened.
-    pub fn keep(&self) {
-        self.is_kept.store(true, Relaxed);
+    pub fn keep(&self, cause: &impl ToString) {
+        self.failure.get_or_init(|| cause.to_string());
     }
 
     pub fn is_pending(&self) -> io::Result<bool> {
@@ -81,6 +82,16 @@ fn inode(file: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The first error may wait in another thread, and the node decides by the second whether to wait for room.
+    #[test]
+    fn every_offer_after_a_failed_one_gives_its_cause() {
+        let parent = tempfile::tempdir().unwrap();
+        let offered = Offered::under(parent.path()).unwrap();
+        offered.keep(&"IO error: while link file: No space left on device");
+        let later = offered.offer(&[]).unwrap_err().to_string();
+        assert_eq!(tessera_budget::Failure::of_text(&later), tessera_budget::Failure::NoRoom);
+    }
 
     #[test]
     fn a_table_that_is_in_place_does_not_stand_in_for_another_of_its_size() {

@@ -62,3 +62,26 @@ fn a_node_that_can_make_no_thread_puts_off_scrapes_and_dialling_by_name() {
     assert!(get(port + 2, "/metrics").unwrap().contains("tessera_node_info"));
     node.stop().succeeds();
 }
+
+#[test]
+fn no_opening_of_the_stores_first_file_that_lacks_a_descriptor_is_called_a_failed_disk() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports());
+    let (library, data) = (preload("one_failure", folder.path()), folder.path().join("data"));
+    let line = format!("serve --small --name a --data-dir {} --listen 127.0.0.1:{port}", data.display());
+    for at in 0.. {
+        let number = at.to_string();
+        let variables = [
+            ("LD_PRELOAD", &*library),
+            ("FAIL_PATH", "/CURRENT"),
+            ("FAIL_ERRNO", "24"),
+            ("FAIL_AT", &number),
+        ];
+        let node = Process::start_with(line.split(' '), &variables);
+        let ends = ["waiting for a place", "met a limit", "the disk failed"];
+        let end = eventually("it runs or ends", || ends.into_iter().find(|end| node.stderr().contains(end)));
+        assert_ne!(end, "the disk failed");
+        if at > 0 && !node.stderr().contains("FAILING") {
+            return assert!(at > 2);
+        }
+    }
+}

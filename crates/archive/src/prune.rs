@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_model::Timestamp;
 
 use crate::format::head::{Object, Slice, Stored};
 use crate::region::{Coverage, divide, span_of};
-use crate::{Archive, NoteKind, Region, Result};
+use crate::{Archive, Error, NoteKind, Region, Result};
 
 /// What was deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,6 +22,19 @@ fn by_object(slices: &[Arc<Stored<Slice>>]) -> impl Iterator<Item = &[Arc<Stored
 }
 
 impl Archive {
+    /// Deletes repeats, and what no time within `keep` needs. It counts back from the newest time that can be restored, or from
+    /// `now` if that is earlier, so a wrong clock can only make it delete less.
+    pub fn prune_keeping(&self, keep: Duration, now: Timestamp) -> Result<Pruned> {
+        let now = match self.newest() {
+            Err(Error::Gap(_)) => return Ok(Pruned::default()),
+            newest => now.min(newest?),
+        };
+        // A reader may still be at work on what was joined in the last period.
+        let (old, repeats) =
+            (self.prune(now - keep)?, self.prune_repeats(Timestamp(0)..now - self.period())?);
+        Ok(Pruned { objects: old.objects + repeats.objects, bytes: old.bytes + repeats.bytes })
+    }
+
     /// Deletes what lies behind each key's newest verified base that ends by `keep_from`. No later cut or feed needs it.
     ///
     /// It verifies those bases itself, and deletes nothing if any of them, or of the slices between, is wrong.
@@ -53,8 +67,12 @@ impl Archive {
         // This comes first, so that a reader can tell what was pruned from what was lost.
         self.put_note(NoteKind::Pruned, before.0, &[])?;
         self.delete(superseded.iter().map(|part| &*part.object), &mut pruned)?;
-        for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
+        // A range that was stuck gets a base long before its slices have caught up, and those are made of what is parked.
+        let kept_times = Region::all_keys(Timestamp(before.0.saturating_sub(1))..*newest.end());
+        if coverage.breaks(&kept_times).is_empty() {
             self.prune_parked(before, &mut pruned)?;
+        }
+        for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             let unneeded =
                 by_object(&slices).filter(|all| !all.iter().any(|slice| needed.touches(&slice.region)));

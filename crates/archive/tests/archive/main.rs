@@ -4,6 +4,7 @@ mod damage;
 mod format;
 mod histories;
 mod model;
+mod pruning;
 mod rules;
 mod s3;
 mod support;

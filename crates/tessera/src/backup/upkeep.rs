@@ -5,8 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tessera_archive::{Checkpoint, Verified};
-use tessera_model::Timestamp;
+use tessera_archive::{Checkpoint, Pruned, Verified};
 
 use super::{Source, time};
 use crate::common::Common;
@@ -40,13 +39,8 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
 }
 
 pub async fn prune(source: Source, keep: Duration, common: &Common) -> Result<()> {
-    let now = time::now();
-    let pruned = source.read(move |archive, _| {
-        // A reader may still be at work on what was joined in the last period.
-        Ok([archive.prune(now - keep)?, archive.prune_repeats(Timestamp(0)..now - archive.period())?])
-    });
-    let [old, repeats] = pruned.await?;
-    let (objects, bytes) = (old.objects + repeats.objects, old.bytes + repeats.bytes);
+    let Pruned { objects, bytes } =
+        source.read(move |archive, _| Ok(archive.prune_keeping(keep, time::now())?)).await?;
     common.print(
         json!({"deleted_objects": objects, "deleted_bytes": bytes}),
         format_args!("Deleted {}, with {}.", count(objects as usize, "object"), ByteSize(bytes)),

@@ -60,10 +60,18 @@ impl Lines {
     }
 
     pub(crate) fn add(&mut self, line: usize, delta: i64) {
+        if delta == 0 {
+            return;
+        }
         let value = self.lines[line].value.as_ref().map(|place| Value::new(bytes_at(&self.bytes, place)));
         if let Some(sum) = value.and_then(|value| value.integer()) {
             self.lines[line].value = Some(self.append(&Value::from(sum.wrapping_add(delta))));
         }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     /// By version, and then by cell.

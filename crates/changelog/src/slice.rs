@@ -4,6 +4,7 @@
 //! has passed another, its sum lacks the other's delta, and the other's has its delta too soon. A tally that was passed
 //! shows it, since its row has a later version than its own. So the log is read backwards, and each such pair is put right.
 
+mod passed;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use tessera_model::{Key, Timestamp, Version};
 use tessera_protocol::backup::Region;
 use tessera_protocol::disk::{Write, Writes};
 
+use self::passed::Passed;
 use crate::Lines;
 
 #[derive(Debug)]
@@ -29,14 +31,7 @@ pub struct Slicer {
     end: Timestamp,
     first_left_out: Timestamp,
     /// The tallies whose passers may lie further back.
-    passed: BTreeMap<Key, Vec<Tally>>,
-}
-
-struct Tally {
-    version: Version,
-    delta: i64,
-    /// Its place in its slice, unless it is older than that.
-    line: Option<usize>,
+    passed: BTreeMap<Key, Passed>,
 }
 
 impl Slicer {
@@ -56,7 +51,7 @@ impl Slicer {
         if is_later {
             self.first_left_out = self.first_left_out.min(times.start);
         }
-        is_later && self.passed.values().flatten().all(|late| late.line.is_none())
+        is_later && !self.passed.values().any(Passed::has_lines)
     }
 
     /// Takes the writes that were logged just before all that it has had.
@@ -82,12 +77,12 @@ impl Slicer {
         let key = Key::new(key);
         let mut passed = self.passed.remove(&key).unwrap_or_default();
         // Nothing further back has a later version than this row.
-        passed.retain(|late| late.version < write.version);
-        for late in passed.iter().filter(|late| late.version < version) {
-            slice.add(late.line, delta.wrapping_neg());
-            slice.add(line, late.delta);
+        passed.settle_from(write.version, &mut slice.writes);
+        let lacked = passed.pass(version, delta);
+        line.into_iter().for_each(|line| slice.writes.add(line, lacked));
+        if was_passed {
+            passed.insert(version, delta, line);
         }
-        passed.extend(was_passed.then_some(Tally { version, delta, line }));
         if !passed.is_empty() {
             self.passed.insert(key, passed);
         }
@@ -95,15 +90,12 @@ impl Slicer {
 
     pub fn finish(mut self) -> Vec<Slice> {
         for slice in &mut self.slices {
+            for (_, passed) in self.passed.range_mut(slice.region.span.keys()) {
+                passed.settle_from(Version::default(), &mut slice.writes);
+            }
             slice.region.times.end = slice.region.times.end.min(self.first_left_out);
             slice.writes.sort();
         }
         self.slices
-    }
-}
-
-impl Slice {
-    fn add(&mut self, line: Option<usize>, delta: i64) {
-        line.into_iter().for_each(|line| self.writes.add(line, delta));
     }
 }

@@ -60,3 +60,21 @@ fn any_order_of_adds_and_a_trimmed_start_give_the_serial_values() {
         assert_eq!(slicer.finish()[0].writes.to_vec(), serial, "seed {seed}");
     }
 }
+
+#[test]
+fn memory_goes_by_the_adds_and_not_by_the_pairs_that_have_passed_each_other() {
+    let version = |at| Version { at: Timestamp(at), ..Version::default() };
+    let add =
+        |at| Line { key: "a", version: version(at), delta: Some(1), value: None, row_version: version(at) };
+    let mut log = Vec::from_iter((501..=2000).chain(1..=500).map(add));
+    apply(&mut log);
+    let region = Region { span: Span::data(), times: Timestamp(0)..Timestamp::MAX };
+    let mut slicer = Slicer::new(vec![region], Timestamp::MAX, vec![]);
+    for Line { version, delta, value, row_version, .. } in log.into_iter().rev() {
+        let cell = CellView::Value(b"a");
+        slicer.take(version, Write { version: row_version, cell, value: value.as_deref(), delta });
+    }
+    let lines = slicer.finish().remove(0).writes;
+    assert!(lines.to_vec().into_iter().map(|(.., sum)| sum.unwrap().integer().unwrap()).eq(1..=2000));
+    assert!(lines.bytes() < 2000 * 20, "{}", lines.bytes());
+}

@@ -6,7 +6,7 @@ use tessera_model::Timestamp;
 
 use crate::archive::LABEL;
 use crate::format::name;
-use crate::{Archive, Error, Pruned, Result};
+use crate::{Archive, Pruned, Result};
 
 const FOLDER: &str = "parked";
 
@@ -20,14 +20,20 @@ impl Archive {
         self.store(&name_of(name), bytes, bytes.len() as u64).map(drop)
     }
 
-    /// Gives no bytes if they are lost, and fails if they may only be out of reach.
+    /// Gives no bytes if the archive lacks them, and fails if they may only be out of reach.
     pub fn read_parked(&self, name: (Timestamp, u64), place: Range<u64>) -> Result<Vec<u8>> {
-        match self.wait(self.bucket.get_range(&name_of(name), place)) {
-            Err(Error::Missing { .. } | Error::Damaged { .. }) if self.wait(self.bucket.has(LABEL))? => {
-                Ok(vec![])
-            }
-            read => read.map(Vec::from),
+        let (name, end) = (name_of(name), place.end);
+        match self.wait(self.bucket.get_range(&name, place)) {
+            Err(error) if !self.lacks(&name, end).unwrap_or(false) => Err(error),
+            read => Ok(read.map(Vec::from).unwrap_or_default()),
         }
+    }
+
+    /// Whether the archive is there, and lists no parked file of this name with so many bytes.
+    fn lacks(&self, name: &str, bytes: u64) -> Result<bool> {
+        let listed = self.wait(self.bucket.list(FOLDER, "0"))?;
+        Ok(!listed.iter().any(|it| it.name == name && it.bytes >= bytes)
+            && self.wait(self.bucket.has(LABEL))?)
     }
 
     pub fn unpark(&self, names: impl Iterator<Item = (Timestamp, u64)>) -> Result<()> {

@@ -82,11 +82,15 @@ impl Frame {
         self.notes.is_empty() && self.body.is_empty()
     }
 
+    pub fn has_void(&self) -> bool {
+        self.notes.iter().any(|note| matches!(note, Note::Void(_)))
+    }
+
     /// Returns its head and its body, which goes at this offset.
-    pub fn seal(self, previous: u64, stamp: Stamp, offset: u64) -> (Head, Vec<u8>) {
+    pub fn seal(&self, previous: u64, stamp: Stamp, offset: u64) -> (Head, &[u8]) {
         let (place, checksum) = (offset..offset + self.bytes(), xxh3_64(&self.body));
-        let body = self.times.map(|times| Body { place, checksum, times });
-        (Head { format: Format::V8, previous, stamp, body, notes: self.notes }, self.body)
+        let body = self.times.clone().map(|times| Body { place, checksum, times });
+        (Head { format: Format::V8, previous, stamp, body, notes: self.notes.clone() }, &self.body)
     }
 }
 
@@ -111,12 +115,13 @@ impl Head {
 impl Body {
     pub fn decode(&self, mut bytes: &[u8]) -> io::Result<Vec<Writes>> {
         if xxh3_64(bytes) != self.checksum {
-            return Err(io::Error::other("a checksum is wrong"));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a checksum is wrong"));
         }
         let mut all = Vec::new();
         while !bytes.is_empty() {
             let writes;
-            (writes, bytes) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+            (writes, bytes) = postcard::take_from_bytes(bytes)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
             all.push(writes);
         }
         Ok(all)
@@ -140,7 +145,7 @@ mod tests {
             frame.add(&writes(&keys));
             let (head, body) =
                 frame.seal(0, Stamp { archive: Epoch(1), position: Position(1), hash: None }, 0);
-            assert!(head.body.unwrap().decode(&body).unwrap() == [writes(&[&ours])]);
+            assert!(head.body.unwrap().decode(body).unwrap() == [writes(&[&ours])]);
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Whatever happens to its files, a log gives true slices or none.
 
-use std::io;
+#[path = "damage/failures.rs"]
+mod failures;
+
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -55,7 +56,7 @@ fn ship(log: &Changelog<impl Files>) -> Vec<(u64, u64)> {
             assert_eq!(slice.writes.to_vec(), Vec::from_iter(times.map(write)));
             order.archived.add(&slice.region);
         }
-        if !shipment.has_more {
+        if !shipment.has_more && shipment.failure.is_none() {
             return order.archived.iter().map(|region| (region.times.start.0, region.times.end.0)).collect();
         }
     }
@@ -66,14 +67,14 @@ fn files_with_wrong_bits_or_missing_ends_give_true_slices_and_the_log_goes_on() 
     let mut starts = std::collections::BTreeSet::new();
     for seed in 0..1000 {
         let (files, rng) = (MemoryFiles::default(), &mut Rng::with_seed(seed));
-        append_and_write(&Changelog::open(files.clone(), BUDGET), 1..50);
+        append_and_write(&Changelog::open(files.clone(), BUDGET).unwrap(), 1..50);
         files.harm(|bytes, _| match (rng.u8(..40), rng.usize(..bytes.len())) {
             (0, place) => bytes[place] ^= 1 << rng.u8(..8),
             (1, place) => bytes.truncate(place),
             (2, _) => bytes.clear(),
             _ => {}
         });
-        let log = Changelog::open(files, BUDGET);
+        let log = Changelog::open(files, BUDGET).unwrap();
         log.begin_replay(|last| (last.0 >= 44).then_some(JournalHash(last.0)));
         for (at, (version, cell, value)) in (45..50).map(|at| (at, write(at))) {
             let edits = vec![StoreEdit::Write(Writes::of(version, [(cell, value)]))];
@@ -89,8 +90,8 @@ fn files_with_wrong_bits_or_missing_ends_give_true_slices_and_the_log_goes_on() 
 #[test]
 fn the_log_of_another_journal_is_dropped() {
     let files = MemoryFiles::default();
-    append_and_write(&Changelog::open(files.clone(), BUDGET), 1..10);
-    let log = Changelog::open(files, BUDGET);
+    append_and_write(&Changelog::open(files.clone(), BUDGET).unwrap(), 1..10);
+    let log = Changelog::open(files, BUDGET).unwrap();
     log.begin_replay(|last| Some(JournalHash(!last.0)));
     append_and_write(&log, 10..20);
     assert_eq!(ship(&log), [(11, 20)]);
@@ -98,63 +99,18 @@ fn the_log_of_another_journal_is_dropped() {
 
 #[test]
 fn writes_that_a_slow_disk_cannot_take_are_left_out_and_leave_a_gap() {
-    let log = Changelog::open(MemoryFiles::default(), BUDGET);
+    let log = Changelog::open(MemoryFiles::default(), BUDGET).unwrap();
     append_and_write(&log, 1..10);
     append(&log, 10..200);
     log.write();
     assert!(matches!(ship(&log)[..], [(2, 10), (100.., 200)]));
 }
 
-struct Fillable<'a>(MemoryFiles, &'a AtomicBool);
-
-impl Files for Fillable<'_> {
-    fn list(&self) -> io::Result<std::collections::BTreeMap<String, u64>> {
-        self.0.list()
-    }
-
-    fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-        self.0.read(name, bytes)
-    }
-
-    fn append(&self, name: &str, length: u64, bytes: &[u8]) -> io::Result<()> {
-        if self.1.load(Relaxed) {
-            Err(io::ErrorKind::StorageFull.into())
-        } else {
-            self.0.append(name, length, bytes)
-        }
-    }
-
-    fn truncate(&self, name: &str, length: u64) -> io::Result<()> {
-        self.0.truncate(name, length)
-    }
-
-    fn sync(&self, name: &str) -> io::Result<()> {
-        self.0.sync(name)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-}
-
-#[test]
-fn a_log_that_cannot_be_written_gives_its_room_back_and_begins_anew() {
-    let (files, is_full) = (MemoryFiles::default(), AtomicBool::new(false));
-    let log = Changelog::open(Fillable(files.clone(), &is_full), BUDGET);
-    append_and_write(&log, 1..10);
-    is_full.store(true, Relaxed);
-    append_and_write(&log, 10..20);
-    assert!(files.list().unwrap().is_empty());
-    is_full.store(false, Relaxed);
-    append_and_write(&log, 20..30);
-    assert_eq!(ship(&log), [(21, 30)]);
-}
-
 /// An upgrade must not cost the archive what a node had yet to ship.
 #[test]
 fn the_files_keep_their_format() {
     let (files, mut all) = (MemoryFiles::default(), vec![]);
-    append_and_write(&Changelog::open(files.clone(), BUDGET), 1..3);
+    append_and_write(&Changelog::open(files.clone(), BUDGET).unwrap(), 1..3);
     files.harm(|bytes, _| all.extend_from_slice(bytes));
     assert_eq!(Vec::from_iter(files.list().unwrap().into_keys()), ["0.bodies", "0.heads"]);
     assert_eq!(xxhash_rust::xxh3::xxh3_64(&all), 17_197_338_286_412_300_477);

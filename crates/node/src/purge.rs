@@ -68,7 +68,7 @@ impl<'a> Purge<'a> {
             self.on_disk(move |disk| Ok(disk.store.drop_backlog(next)?)).await?;
         }
         let (copies, log) =
-            self.on_disk(|disk| Ok((disk.store.staged_folders()?, disk.store.turn_changelog()))).await?;
+            self.on_disk(|disk| Ok((disk.store.staged_folders()?, disk.store.turn_changelog()?))).await?;
         self.renew_journal().await?;
         let tables = self.compact(span).await?;
         self.until_gone(tables, "scans to let go of its old tables").await?;

@@ -9,6 +9,7 @@
 mod access;
 mod bases;
 mod known;
+mod parking;
 mod parts;
 mod settings;
 mod slices;
@@ -153,6 +154,7 @@ impl<'a> Shipping<'a> {
         self.threads = Some((link.clone(), orders));
         link.spawn("ship-slices", move |link| slices::ship(link, ordered, receipts))?;
         link.spawn("ship-joined", move |link| slices::join(link, received))?;
+        link.spawn("ship-parked", parking::keep_short)?;
         link.spawn("ship-bases", bases::keep)
     }
 

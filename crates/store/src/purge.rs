@@ -81,8 +81,13 @@ impl Store {
     }
 
     /// Has the change log go on in new files. Returns those that hold writes, which go once they are archived.
-    pub fn turn_changelog(&self) -> Vec<PathBuf> {
-        self.changelog.end_segment().iter().map(|name| self.folder.join("changelog").join(name)).collect()
+    pub fn turn_changelog(&self) -> Result<Vec<PathBuf>, Error> {
+        Ok(self
+            .changelog
+            .end_segment()?
+            .iter()
+            .map(|name| self.folder.join("changelog").join(name))
+            .collect())
     }
 
     /// A peer that would have caught up from it takes a copy instead.

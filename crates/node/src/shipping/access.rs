@@ -36,6 +36,8 @@ pub enum ShippingError {
          if that lasts, it is cut off from the cluster, or was given a false map"
     )]
     MissedRemoval,
+    #[error("the change log cannot be read: {0}")]
+    Log(std::io::Error),
 }
 
 impl ArchiveAccess {

@@ -72,9 +72,7 @@ impl<'a> Shipper<'a> {
         };
         let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
         let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
-        if let Err(error) = park(link, archive) {
-            tracing::debug!(%error, "the change log's oldest file stays on the disk");
-        }
+        shipment.failure.map_or(Ok(()), |error| Err(ShippingError::Log(error)))?;
         if regions.is_empty() {
             return Ok((regions, end));
         }
@@ -116,16 +114,6 @@ fn read_slices(
         guard.as_ref().ok_or(None).and(read.map_err(Some))
     });
     shipment.map(Some).or_else(|error| error.map_or(Ok(None), Err))
-}
-
-/// Parks one file of the log if it should be, and deletes those that are no longer needed. What it leaves is pruned.
-fn park(link: &Link, archive: &Archive) -> tessera_archive::Result<()> {
-    if let Some((name, bytes)) = link.with_log(Changelog::next_to_park).flatten() {
-        archive.park((name.end, name.checksum), &bytes)?;
-        link.with_log(|log| log.note_parked(name));
-    }
-    let unparked = link.with_log(Changelog::take_unparked).filter(|names| !names.is_empty());
-    unparked.map_or(Ok(()), |names| archive.unpark(names.iter().map(|name| (name.end, name.checksum))))
 }
 
 pub(super) fn join(link: &Link, receipts: Receiver<Receipt>) {

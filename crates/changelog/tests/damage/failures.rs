@@ -1,0 +1,151 @@
+//! A call that fails proves no damage, and costs no write.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Mutex;
+
+use tessera_changelog::Parked;
+
+use super::*;
+
+const EIO: i32 = 5;
+const ENOMEM: i32 = 12;
+const EMFILE: i32 = 24;
+const ENOSPC: i32 = 28;
+
+/// Asks before each call whether that fails, and with which error.
+struct Failing<'a>(MemoryFiles, &'a dyn Fn() -> Option<i32>);
+
+impl Failing<'_> {
+    fn files(&self) -> io::Result<&MemoryFiles> {
+        self.1().map_or(Ok(&self.0), |number| Err(io::Error::from_raw_os_error(number)))
+    }
+}
+
+impl Files for Failing<'_> {
+    fn list(&self) -> io::Result<BTreeMap<String, u64>> {
+        self.files()?.list()
+    }
+
+    fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.files()?.read(name, bytes)
+    }
+
+    fn append(&self, name: &str, length: u64, bytes: &[u8]) -> io::Result<()> {
+        let (first, rest) = bytes.split_at(bytes.len() / 2);
+        self.files()?.append(name, length, first)?;
+        self.files()?.append(name, length + first.len() as u64, rest)?;
+        self.files().map(drop)
+    }
+
+    fn truncate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.files()?.truncate(name, length)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.files()?.sync(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
+#[test]
+fn calls_that_fail_at_random_lose_no_write_through_power_cuts() {
+    for (seed, number) in (0..400).zip([EMFILE, ENOSPC, ENOMEM, EIO].into_iter().cycle()) {
+        let (files, rng, error) = (MemoryFiles::default(), Mutex::new(Rng::with_seed(seed)), Mutex::new(0));
+        let fault = || (rng.lock().unwrap().u8(..12) == 0).then(|| *error.lock().unwrap());
+        let open = || {
+            // At a start, a read that gets EIO twice in a row does count as damage.
+            *error.lock().unwrap() = if number == EIO { EMFILE } else { number };
+            let log = (0..1000).find_map(|_| Changelog::open(Failing(files.clone(), &fault), BUDGET).ok());
+            *error.lock().unwrap() = number;
+            log.unwrap()
+        };
+        for batches in [1..20, 20..40, 40..60] {
+            let log = open();
+            append_and_write(&log, batches);
+            while log.sync().is_err() {}
+            files.harm(|bytes, synced| bytes.truncate(synced));
+        }
+        assert_eq!(ship(&open()), [(2, 60)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_log_that_cannot_be_written_gives_its_room_back_once_the_disk_needs_it() {
+    let (files, error) = (MemoryFiles::default(), Mutex::new(None));
+    let fault = || *error.lock().unwrap();
+    let log = Changelog::open(Failing(files.clone(), &fault), BUDGET).unwrap();
+    append_and_write(&log, 1..10);
+    *error.lock().unwrap() = Some(ENOSPC);
+    append_and_write(&log, 10..19);
+    assert!(!files.list().unwrap().is_empty());
+    log.set_room(0);
+    append_and_write(&log, 19..20);
+    assert!(files.list().unwrap().is_empty());
+    log.set_room(u64::MAX);
+    *error.lock().unwrap() = None;
+    append_and_write(&log, 20..30);
+    assert_eq!(ship(&log), [(21, 30)]);
+}
+
+/// Its only mark is at the time 1, and most of its 300 writes since are parked.
+fn stuck() -> (Changelog<MemoryFiles>, BTreeMap<Parked, Vec<u8>>) {
+    let (log, mut archive) = (Changelog::open(MemoryFiles::default(), 1 << 20).unwrap(), BTreeMap::new());
+    append_and_write(&log, 1..2);
+    write_and_park(&log, 2..302, &mut archive);
+    assert!(archive.len() > 40);
+    (log, archive)
+}
+
+fn write_and_park(
+    log: &Changelog<MemoryFiles>,
+    batches: Range<u64>,
+    archive: &mut BTreeMap<Parked, Vec<u8>>,
+) {
+    for (at, (version, cell, _)) in batches.map(|at| (at, write(at))) {
+        let edits = vec![StoreEdit::Write(Writes::of(version, [(cell, Some(Value::new([7; 4 << 10])))]))];
+        _ = log.append(&StoreBatch { position: Position(at), edits }, || Some(JournalHash(at)));
+        log.write();
+        while let Some((name, bytes)) = log.next_to_park() {
+            archive.insert(name, bytes);
+            log.note_parked(name).unwrap();
+        }
+    }
+}
+
+/// The times of the slice that one order for everything gives, if its fetches find only these files.
+fn ship_from(log: &Changelog<MemoryFiles>, archive: &BTreeMap<Parked, Vec<u8>>) -> Option<Range<u64>> {
+    let (archived, left_to_others, tick) = (Regions::default(), Regions::default(), Duration::from_secs(1));
+    let order = Order { archive: Epoch(1), tick, archived, left_to_others, bytes: u64::MAX };
+    let fetch = |name, Range { start, end }| {
+        Ok::<_, ()>(archive.get(&name).map_or(vec![], |bytes| bytes[start as usize..end as usize].to_vec()))
+    };
+    let times = log.slices(&order, tick, fetch).unwrap().slices.pop()?.region.times;
+    Some(times.start.0..times.end.0)
+}
+
+#[test]
+fn a_log_goes_on_parking_until_what_it_has_parked_is_shipped() {
+    let (log, mut archive) = stuck();
+    for at in (302..700).step_by(2) {
+        write_and_park(&log, at..at + 1, &mut archive);
+        append_and_write(&log, at + 1..at + 2);
+    }
+    assert_eq!(ship_from(&log, &archive), Some(2..700));
+}
+
+#[test]
+fn a_parked_file_is_given_up_only_after_minutes_and_costs_no_later_write() {
+    let (log, archive) = stuck();
+    let (mut lacking, lost) = (archive.clone(), *archive.keys().nth(3).unwrap());
+    lacking.remove(&lost);
+    append_and_write(&log, 302..303);
+    for _ in 0..2 {
+        assert!((0..200).all(|_| ship_from(&log, &lacking).is_none()));
+        assert_eq!((ship_from(&log, &archive), log.take_unparked()), (Some(2..303), vec![]));
+    }
+    assert_eq!((0..310).find_map(|_| ship_from(&log, &lacking)), Some(lost.end.0..303));
+}

@@ -3016,6 +3016,7 @@ type ProbeArchiveRequest struct {
 	Archive       *Archive               `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	First         bool                   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Trial         bool                   `protobuf:"varint,4,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3067,6 +3068,13 @@ func (x *ProbeArchiveRequest) GetNonce() uint64 {
 func (x *ProbeArchiveRequest) GetFirst() bool {
 	if x != nil {
 		return x.First
+	}
+	return false
+}
+
+func (x *ProbeArchiveRequest) GetTrial() bool {
+	if x != nil {
+		return x.Trial
 	}
 	return false
 }
@@ -3187,6 +3195,102 @@ func (x *CutNowResponse) GetAt() uint64 {
 	return 0
 }
 
+type ConfirmCutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Archive       *Archive               `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Closes        bool                   `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCutRequest) Reset() {
+	*x = ConfirmCutRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCutRequest) ProtoMessage() {}
+
+func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCutRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmCutRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ConfirmCutRequest) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *ConfirmCutRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *ConfirmCutRequest) GetCloses() bool {
+	if x != nil {
+		return x.Closes
+	}
+	return false
+}
+
+type ConfirmCutResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCutResponse) Reset() {
+	*x = ConfirmCutResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCutResponse) ProtoMessage() {}
+
+func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCutResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
 type WriteBaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -3197,7 +3301,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3313,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3326,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -3247,7 +3351,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3363,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3376,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type LoadRequest struct {
@@ -3289,7 +3393,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3405,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3418,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -3371,7 +3475,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3487,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3500,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -3438,7 +3542,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3554,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3567,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -3496,7 +3600,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3612,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3625,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -3541,7 +3645,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3657,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3670,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -3601,7 +3705,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3717,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3730,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -3755,7 +3859,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3871,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3884,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeptRows) GetName() string {
@@ -3808,7 +3912,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3924,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3937,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -3867,7 +3971,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +3983,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +3996,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -3918,7 +4022,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4034,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4047,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -3962,7 +4066,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4078,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4091,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -4007,7 +4111,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4123,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4136,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -4061,7 +4165,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4177,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4190,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -4127,7 +4231,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4243,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4256,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -4179,7 +4283,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4295,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4308,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -4242,7 +4346,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4358,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4371,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -4370,7 +4474,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4486,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4499,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -4415,7 +4519,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4531,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4544,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -4468,7 +4572,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4584,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4597,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -4530,7 +4634,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4646,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4659,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -4603,7 +4707,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4719,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4760,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4772,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4821,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4833,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,15 +5134,21 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x04 \x01(\rR\n" +
 	"patienceMs\"#\n" +
 	"\rPurgeResponse\x12\x12\n" +
-	"\x04kept\x18\x01 \x03(\tR\x04kept\"p\n" +
+	"\x04kept\x18\x01 \x03(\tR\x04kept\"\x86\x01\n" +
 	"\x13ProbeArchiveRequest\x12-\n" +
 	"\aarchive\x18\x01 \x01(\v2\x13.tessera.v1.ArchiveR\aarchive\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\x16\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\x12\x14\n" +
+	"\x05trial\x18\x04 \x01(\bR\x05trial\"\x16\n" +
 	"\x14ProbeArchiveResponse\"\x0f\n" +
 	"\rCutNowRequest\" \n" +
 	"\x0eCutNowResponse\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x04R\x02at\"<\n" +
+	"\x02at\x18\x01 \x01(\x04R\x02at\"j\n" +
+	"\x11ConfirmCutRequest\x12-\n" +
+	"\aarchive\x18\x01 \x01(\v2\x13.tessera.v1.ArchiveR\aarchive\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
+	"\x06closes\x18\x03 \x01(\bR\x06closes\"\x14\n" +
+	"\x12ConfirmCutResponse\"<\n" +
 	"\x10WriteBaseRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"\x13\n" +
@@ -5175,7 +5285,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xf3\b\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xc0\t\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -5190,7 +5300,9 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
 	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12Q\n" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
-	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12H\n" +
+	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12K\n" +
+	"\n" +
+	"ConfirmCut\x12\x1d.tessera.v1.ConfirmCutRequest\x1a\x1e.tessera.v1.ConfirmCutResponse\x12H\n" +
 	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse\x129\n" +
 	"\x04Load\x12\x17.tessera.v1.LoadRequest\x1a\x18.tessera.v1.LoadResponse\x12<\n" +
 	"\x05Purge\x12\x18.tessera.v1.PurgeRequest\x1a\x19.tessera.v1.PurgeResponse2N\n" +
@@ -5212,7 +5324,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -5258,45 +5370,47 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*ProbeArchiveResponse)(nil), // 41: tessera.v1.ProbeArchiveResponse
 	(*CutNowRequest)(nil),        // 42: tessera.v1.CutNowRequest
 	(*CutNowResponse)(nil),       // 43: tessera.v1.CutNowResponse
-	(*WriteBaseRequest)(nil),     // 44: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 45: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),          // 46: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),          // 47: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),         // 48: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),       // 49: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 50: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 51: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 52: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 53: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 54: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 55: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 56: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 57: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 58: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 59: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 60: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 61: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 62: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 63: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 64: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 65: tessera.v1.ComparedReplica
-	nil,                          // 66: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 67: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 68: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 69: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Attempt)(nil), // 70: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 71: tessera.v1.RequestTrace.Event
+	(*ConfirmCutRequest)(nil),    // 44: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),   // 45: tessera.v1.ConfirmCutResponse
+	(*WriteBaseRequest)(nil),     // 46: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 47: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),          // 48: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),          // 49: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),         // 50: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),       // 51: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 52: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 53: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 54: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 55: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 56: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 57: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 58: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 59: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 60: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 61: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 62: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 63: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 64: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 65: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 66: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 67: tessera.v1.ComparedReplica
+	nil,                          // 68: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 69: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 70: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 71: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Attempt)(nil), // 72: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 73: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	66, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	68, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	67, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	69, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	68, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	70, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -5305,69 +5419,72 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
 	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	69, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	71, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	31, // 18: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	32, // 19: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	70, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	72, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
 	32, // 21: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	32, // 22: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	58, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	59, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	60, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	61, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	57, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	60, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	61, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	62, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	63, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	59, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
 	36, // 28: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
 	37, // 29: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	36, // 30: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	47, // 31: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	55, // 32: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	54, // 33: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	53, // 34: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	52, // 35: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	65, // 36: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 37: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	71, // 38: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	6,  // 39: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 40: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 41: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 42: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 43: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	26, // 44: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	29, // 45: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	33, // 46: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	35, // 47: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	49, // 48: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	51, // 49: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	63, // 50: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	40, // 51: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	42, // 52: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	44, // 53: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	46, // 54: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	38, // 55: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	3,  // 56: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 57: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 58: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 59: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 60: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 61: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	27, // 62: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	30, // 63: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	34, // 64: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	62, // 65: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	50, // 66: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	56, // 67: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	64, // 68: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	41, // 69: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	43, // 70: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	45, // 71: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	48, // 72: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	39, // 73: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	4,  // 74: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	57, // [57:75] is the sub-list for method output_type
-	39, // [39:57] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	36, // 31: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
+	49, // 32: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	57, // 33: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	56, // 34: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	55, // 35: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	54, // 36: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	67, // 37: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 38: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	73, // 39: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	6,  // 40: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 41: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 42: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 43: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 44: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	26, // 45: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	29, // 46: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	33, // 47: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	35, // 48: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	51, // 49: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	53, // 50: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	65, // 51: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	40, // 52: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	42, // 53: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	44, // 54: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	46, // 55: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	48, // 56: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	38, // 57: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	3,  // 58: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 59: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 60: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 61: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 62: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 63: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	27, // 64: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	30, // 65: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	34, // 66: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	64, // 67: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	52, // 68: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	58, // 69: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	66, // 70: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	41, // 71: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	43, // 72: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	45, // 73: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	47, // 74: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	50, // 75: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	39, // 76: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	4,  // 77: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	59, // [59:78] is the sub-list for method output_type
+	40, // [40:59] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -5401,8 +5518,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[47].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[48].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[49].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[50].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -5411,16 +5528,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[62].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -33,6 +33,7 @@ const (
 	Admin_Compare_FullMethodName      = "/tessera.v1.Admin/Compare"
 	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
 	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
+	Admin_ConfirmCut_FullMethodName   = "/tessera.v1.Admin/ConfirmCut"
 	Admin_WriteBase_FullMethodName    = "/tessera.v1.Admin/WriteBase"
 	Admin_Load_FullMethodName         = "/tessera.v1.Admin/Load"
 	Admin_Purge_FullMethodName        = "/tessera.v1.Admin/Purge"
@@ -56,6 +57,7 @@ type AdminClient interface {
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*CompareResponse, error)
 	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
 	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
+	ConfirmCut(ctx context.Context, in *ConfirmCutRequest, opts ...grpc.CallOption) (*ConfirmCutResponse, error)
 	WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error)
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeResponse, error)
@@ -209,6 +211,16 @@ func (c *adminClient) CutNow(ctx context.Context, in *CutNowRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) ConfirmCut(ctx context.Context, in *ConfirmCutRequest, opts ...grpc.CallOption) (*ConfirmCutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmCutResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteBaseResponse)
@@ -257,6 +269,7 @@ type AdminServer interface {
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
 	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
 	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
+	ConfirmCut(context.Context, *ConfirmCutRequest) (*ConfirmCutResponse, error)
 	WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error)
 	Load(context.Context, *LoadRequest) (*LoadResponse, error)
 	Purge(context.Context, *PurgeRequest) (*PurgeResponse, error)
@@ -311,6 +324,9 @@ func (UnimplementedAdminServer) ProbeArchive(context.Context, *ProbeArchiveReque
 }
 func (UnimplementedAdminServer) CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CutNow not implemented")
+}
+func (UnimplementedAdminServer) ConfirmCut(context.Context, *ConfirmCutRequest) (*ConfirmCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmCut not implemented")
 }
 func (UnimplementedAdminServer) WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteBase not implemented")
@@ -594,6 +610,24 @@ func _Admin_CutNow_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfirmCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmCut(ctx, req.(*ConfirmCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_WriteBase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WriteBaseRequest)
 	if err := dec(in); err != nil {
@@ -710,6 +744,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CutNow",
 			Handler:    _Admin_CutNow_Handler,
+		},
+		{
+			MethodName: "ConfirmCut",
+			Handler:    _Admin_ConfirmCut_Handler,
 		},
 		{
 			MethodName: "WriteBase",

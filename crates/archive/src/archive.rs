@@ -3,18 +3,18 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tessera_model::{ClusterId, Timestamp};
 use tokio::runtime::Runtime;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bucket::{Bucket, Listed, READS_MAX};
 use crate::error::{OnProblem, require};
 use crate::format::head::{Contents, Head, Object, Part, Slice, Stored};
 use crate::format::{self, name};
+use crate::label::Label;
 use crate::{Error, Progress, Result};
 
 pub(crate) const LABEL: &str = "ARCHIVE";
@@ -64,12 +64,6 @@ impl Options {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Label {
-    cluster: ClusterId,
-    period_nanos: std::num::NonZeroU64,
-}
-
 /// One cluster's archive. Clones share their connections, and any number of threads may use them.
 #[derive(Clone)]
 pub struct Archive {
@@ -77,7 +71,8 @@ pub struct Archive {
     pub(crate) options: Arc<Options>,
     progress: Arc<Progress>,
     threads: Arc<Threads>,
-    label: Label,
+    cluster: ClusterId,
+    pub(crate) period_nanos: Arc<AtomicU64>,
 }
 
 /// Ends without waiting, since a request to a dead mount may never return.
@@ -94,14 +89,14 @@ impl Drop for Threads {
 impl Archive {
     /// Opens the archive of whatever cluster is there.
     pub fn open(url: &str, options: Options) -> Result<Self> {
-        Self::connect(url, options, None)
+        Self::connect(url, options, None, false)
     }
 
     /// Opens this cluster's archive, and begins one if there is none.
     pub fn create(url: &str, cluster: ClusterId, options: Options) -> Result<Self> {
-        let nanos = u64::try_from(options.period.as_nanos()).ok().and_then(std::num::NonZeroU64::new);
-        let period_nanos = nanos.ok_or(Error::Invalid("an archive's period must be above zero"))?;
-        Self::connect(url, options, Some(Label { cluster, period_nanos }))?.of_cluster(cluster)
+        let label = Label::new(cluster, options.period)?;
+        let archive = Self::connect(url, options, Some(label), true)?.of_cluster(cluster)?;
+        archive.put_label().map(|_| archive)
     }
 
     /// Refuses the archive of any other cluster.
@@ -110,46 +105,38 @@ impl Archive {
         if found == expected { Ok(self) } else { Err(Error::Foreign { object, found, expected }) }
     }
 
-    fn connect(url: &str, options: Options, new: Option<Label>) -> Result<Self> {
+    /// It goes by the `new` label if it finds none, but does not store that.
+    pub(crate) fn connect(
+        url: &str,
+        options: Options,
+        new: Option<Label>,
+        makes_folder: bool,
+    ) -> Result<Self> {
         require(options.block_bytes <= format::block::BYTES_MAX / 2, "a block must be 32 MiB at most")?;
-        let bucket = Bucket::open(url, &options, new.is_some())?;
+        let bucket = Bucket::open(url, &options, makes_folder)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime =
             builder.worker_threads(2).max_blocking_threads(16).thread_name("archive").enable_all().build();
         let runtime =
             runtime.map_err(|error| Error::Settings(format!("its threads did not start ({error})")))?;
-        let mut found = runtime.block_on(bucket.get(LABEL));
-        if let (Err(Error::Missing { .. }), Some(label)) = (&found, new) {
-            let mut bytes = format::encode(&label);
-            bytes.extend(xxh3_64(&bytes).to_be_bytes());
-            runtime.block_on(bucket.create(LABEL, &bytes[..], bytes.len() as u64))?;
-            found = runtime.block_on(bucket.get(LABEL));
-        }
-        if let Err(Error::Missing { .. }) = found {
-            return Err(Error::NoArchive { url: bucket.url_of("") });
-        }
-        let label = match found?.split_last_chunk() {
-            Some((bytes, sum)) if xxh3_64(bytes).to_be_bytes() == *sum => {
-                format::decode(&bucket, LABEL, bytes)?
-            }
-            _ => return Err(bucket.damaged(LABEL, "it fails its checksum")),
-        };
+        let label = runtime.block_on(Label::read(&bucket))?.or(new).ok_or_else(|| bucket.no_archive())?;
         Ok(Self {
             bucket: bucket.into(),
             options: options.into(),
             progress: Arc::default(),
             threads: Threads(Some(runtime)).into(),
-            label,
+            cluster: label.cluster,
+            period_nanos: Arc::new(label.period_nanos.get().into()),
         })
     }
 
     pub fn cluster(&self) -> ClusterId {
-        self.label.cluster
+        self.cluster
     }
 
     /// How much of its objects this and its clones have fetched.
     pub fn read_bytes(&self) -> u64 {
-        self.bucket.read_bytes.load(std::sync::atomic::Ordering::Relaxed)
+        self.bucket.read_bytes.load(Relaxed)
     }
 
     /// What this and its clones are working on.
@@ -158,13 +145,14 @@ impl Archive {
     }
 
     pub fn period(&self) -> Duration {
-        Duration::from_nanos(self.label.period_nanos.get())
+        Duration::from_nanos(self.period_nanos.load(Relaxed))
     }
 
     /// The period that has this time. All slices of an object lie in one, so readers need to know only one at a time.
     pub fn period_of(&self, time: Timestamp) -> Range<Timestamp> {
-        let start = time.0 - time.0 % self.label.period_nanos;
-        Timestamp(start)..Timestamp(start.saturating_add(self.label.period_nanos.get()))
+        let nanos = self.period_nanos.load(Relaxed);
+        let start = time.0 - time.0 % nanos;
+        Timestamp(start)..Timestamp(start.saturating_add(nanos))
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
@@ -234,16 +222,29 @@ impl Archive {
         on_problem: OnProblem,
         mut take: impl FnMut(Arc<Object>, Contents),
     ) -> Result<()> {
-        let mut heads = stream::iter(listed).map(|object| self.head(object)).buffered(READS_MAX);
+        let mut heads =
+            stream::iter(listed).map(|object| self.head_unless_deleted(object)).buffered(READS_MAX);
         while let Some(head) = self.wait(heads.next()) {
             match head {
                 Ok(Some((object, contents))) => take(object, contents),
-                // It was pruned since the listing. If it was needed, that shows as a gap.
-                Ok(None) | Err(Error::Missing { .. }) => {}
+                Ok(None) => {}
                 Err(error) => on_problem(error)?,
             }
         }
         Ok(())
+    }
+
+    /// An object may have been pruned since it was listed. If it was needed, that shows as a gap.
+    async fn head_unless_deleted(&self, listed: Listed) -> Result<Option<(Arc<Object>, Contents)>> {
+        let name = listed.name.clone();
+        match self.head(listed).await {
+            Err(Error::Missing { .. }) if !self.bucket.has(LABEL).await? => Err(self.bucket.no_archive()),
+            Err(Error::Missing { object }) if self.bucket.has(&name).await? => {
+                Err(Error::Unreachable { object, cause: "it was absent for a moment".into() })
+            }
+            Err(Error::Missing { .. }) => Ok(None),
+            head => head,
+        }
     }
 
     /// `None` for a file that is not named as objects are, such as one that a copying tool has left.

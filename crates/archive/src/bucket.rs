@@ -1,6 +1,11 @@
 //! The folder or bucket behind a URL. This is the only module that sees credentials.
+//!
+//! A request that fails is never taken for absence: only the bucket itself can say that an object is missing.
 
-use std::fs::DirBuilder;
+mod answers;
+mod entries;
+
+use std::fs::{DirBuilder, Metadata};
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
@@ -19,6 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use url::Url;
 
+use crate::archive::LABEL;
 use crate::location::{is_name, parse_url};
 use crate::{Error, Location, Options, Result};
 
@@ -92,6 +98,7 @@ fn s3(url: &Url, options: &Options) -> Result<(AmazonS3Builder, Vec<String>)> {
     #[expect(deprecated, reason = "all of Tessera uses this one cryptography library")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let retry = RetryConfig { retry_timeout: options.retry_for, ..RetryConfig::default() };
+    let builder = builder.with_http_connector(answers::CheckingConnector);
     Ok((builder.with_bucket_name(url.authority()).with_retry(retry), secrets))
 }
 
@@ -134,6 +141,10 @@ impl Bucket {
         Error::Damaged { object: self.url_of(name), what }
     }
 
+    pub fn no_archive(&self) -> Error {
+        Error::NoArchive { url: self.url_of("") }
+    }
+
     fn failed(&self, name: &str, error: object_store::Error) -> Error {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         let (object, cause) = (self.url_of(name), without_secrets(&error, &self.secrets));
@@ -149,23 +160,59 @@ impl Bucket {
 
     /// The objects in a folder whose own names sort after `after`, in order.
     pub async fn list(&self, folder: &str, after: &str) -> Result<Vec<Listed>> {
-        let listing = self.store.list_with_offset(Some(&folder.into()), &format!("{folder}/{after}").into());
-        let listing = listing.map_ok(|object| Listed { name: object.location.into(), bytes: object.size });
-        let mut all: Vec<_> = listing.try_collect().await.map_err(|error| self.failed(folder, error))?;
+        let mut all: Vec<_> = if self.is_folder() {
+            let files = self.entries(folder, after).await?.into_iter().filter(|(_, it)| it.is_file());
+            files.map(|(name, it)| Listed { name: format!("{folder}/{name}"), bytes: it.len() }).collect()
+        } else {
+            let listing =
+                self.store.list_with_offset(Some(&folder.into()), &format!("{folder}/{after}").into());
+            let listing =
+                listing.map_ok(|object| Listed { name: object.location.into(), bytes: object.size });
+            listing.try_collect().await.map_err(|error| self.failed(folder, error))?
+        };
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(all)
     }
 
     /// The folders in a folder, in order.
     pub async fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        let listing = self.store.list_with_delimiter(Some(&folder.into())).await;
-        let mut paths = listing.map_err(|error| self.failed(folder, error))?.common_prefixes;
-        paths.sort_unstable();
-        Ok(paths.iter().filter_map(Path::filename).map(String::from).collect())
+        let mut names: Vec<_> = if self.is_folder() {
+            let entries = self.entries(folder, "").await?.into_iter();
+            entries.filter(|(_, it)| it.is_dir()).map(|(name, _)| name).collect()
+        } else {
+            let listing = self.store.list_with_delimiter(Some(&folder.into())).await;
+            let paths = listing.map_err(|error| self.failed(folder, error))?.common_prefixes;
+            paths.iter().filter_map(Path::filename).map(String::from).collect()
+        };
+        names.sort_unstable();
+        Ok(names)
     }
 
+    async fn entries(&self, folder: &str, after: &str) -> Result<Vec<(String, Metadata)>> {
+        let path = self.url.to_file_path().expect("the URL of a folder has no host").join(folder);
+        let after = after.to_owned();
+        let entries = async { tokio::task::spawn_blocking(move || entries::entries(&path, &after)).await? };
+        let unreachable = |error: std::io::Error| Error::Unreachable {
+            object: self.url_of(folder),
+            cause: error.to_string(),
+        };
+        let entries = entries.await.map_err(unreachable)?;
+        // A folder that is not mounted looks empty.
+        if self.has(LABEL).await? { Ok(entries) } else { Err(self.no_archive()) }
+    }
+
+    /// The answer to a HEAD does not say who has not found the object, so it then asks for a byte.
     pub async fn size(&self, name: &str) -> Result<u64> {
-        Ok(self.store.head(&name.into()).await.map_err(|error| self.failed(name, error))?.size)
+        let size = async {
+            match self.store.head(&name.into()).await {
+                Err(object_store::Error::NotFound { .. }) => {
+                    let first_byte = GetOptions::new().with_range(Some(0..1));
+                    Ok(self.store.get_opts(&name.into(), first_byte).await?.meta.size)
+                }
+                found => Ok(found?.size),
+            }
+        };
+        size.await.map_err(|error| self.failed(name, error))
     }
 
     pub async fn has(&self, name: &str) -> Result<bool> {

@@ -64,8 +64,11 @@ impl Error {
     }
 
     /// It says nothing about what the archive holds.
-    pub(crate) fn is_of_access(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Refused { .. } | Self::Scratch(_))
+    pub fn is_of_access(&self) -> bool {
+        matches!(
+            self,
+            Self::NoArchive { .. } | Self::Unreachable { .. } | Self::Refused { .. } | Self::Scratch(_)
+        )
     }
 }
 

@@ -71,7 +71,7 @@ impl Import {
             archive.part_writer(Origin { writer: NodeId(0), epoch: Epoch(0), map_hash: 0 }, start, at)
         };
         let seal = |part: PartWriter, cell| {
-            part.finish(PartEnd { cell, to: at, resumed: Timestamp(0), horizon: now.max(at) })
+            part.finish(PartEnd { cell, to: at, resumed: Timestamp(0), horizon: now })
         };
         let [mut values, outcomes] = cells_of(&Span::data());
         let stored = RangeSet::from_iter(archive.parts(at, &mut Err)?.iter().map(|part| part.cells.clone()));

@@ -10,7 +10,7 @@
 //! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
 //! bases/TO-WRITER-LENGTH-HASH               one part
 //! parked/TO-CHECKSUM                        a file of a node's change log
-//! notes/KIND/NUMBER-HASH                    settings, plans, and how far the archive was pruned
+//! notes/KIND/NUMBER-HASH                    settings, plans, and where the archive was pruned or closed
 //! ```
 //!
 //! Every call blocks, so make it on a thread that runs no asynchronous tasks.
@@ -21,9 +21,11 @@ mod error;
 mod format;
 mod import;
 mod join;
+mod label;
 mod location;
 mod notes;
 mod parked;
+mod probe;
 mod progress;
 mod prune;
 mod read;
@@ -39,9 +41,11 @@ pub use import::Import;
 pub use join::{Joiner, Receipt};
 pub use location::Location;
 pub use notes::{Note, NoteKind};
+pub use probe::Probe;
 pub use progress::Progress;
 pub use prune::Pruned;
 pub use read::cut::Cut;
+pub use read::end::{Beyond, End};
 pub use read::feed::{Cursor, Event, Feed, FeedOptions, Transaction};
 pub use read::newest_parts::FoundPart;
 pub use read::plan::Planned;

@@ -16,6 +16,8 @@ pub enum NoteKind {
     Plan,
     /// Its number is the time below which the archive was pruned.
     Pruned,
+    /// Its number is a time whose cut has all that was answered before the backup was stopped.
+    Closed,
 }
 
 /// Names a note.
@@ -33,6 +35,7 @@ impl NoteKind {
             Self::Settings => "notes/settings",
             Self::Plan => "notes/plan",
             Self::Pruned => "notes/pruned",
+            Self::Closed => "notes/closed",
         }
     }
 }
@@ -44,9 +47,13 @@ impl Note {
 }
 
 impl Archive {
-    pub fn put_note(&self, kind: NoteKind, number: u64, content: &[u8]) -> Result<Note> {
+    pub(crate) fn encode_note(&self, kind: NoteKind, number: u64, content: &[u8]) -> (Note, Vec<u8>) {
         let bytes = format::encode(&(self.cluster(), Opaque::new(content)));
-        let note = Note { kind, number, hash: name::hash(&bytes) };
+        (Note { kind, number, hash: name::hash(&bytes) }, bytes)
+    }
+
+    pub fn put_note(&self, kind: NoteKind, number: u64, content: &[u8]) -> Result<Note> {
+        let (note, bytes) = self.encode_note(kind, number, content);
         if !self.store(&note.name(), &bytes[..], bytes.len() as u64)? {
             self.note(note)?;
         }

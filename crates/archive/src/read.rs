@@ -2,6 +2,7 @@
 //! those by version. A `cut` has them sorted by cell, and lays them over a base.
 
 pub mod cut;
+pub mod end;
 pub mod feed;
 pub mod merge;
 pub mod newest_parts;

@@ -4,12 +4,12 @@
 
 use std::io::{Read, Seek, Write as _};
 use std::ops::Range;
+use std::time::Duration;
 
 use tempfile::SpooledTempFile;
 use tessera_model::{Cell, ClusterId, Row, Span, Timestamp, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::archive::LABEL;
 use crate::bucket::Listed;
 use crate::error::require;
 use crate::format::block::{self, Digest, Encoder, WriteView};
@@ -78,12 +78,19 @@ impl Body {
         Ok(Section { start, table_start, end: self.bytes, table_checksum: xxh3_64(&table) })
     }
 
-    fn seal(self, contents: Contents) -> Result<Sealed> {
+    fn seal(self, contents: Contents, period: Option<Duration>) -> Result<Sealed> {
         require(!self.is_spoilt, "an object cannot be finished after an error")?;
         let (cluster, body_bytes) = (self.archive.cluster(), self.bytes);
         let index = Head { cluster, origin: self.origin, body_bytes, contents };
         let head = format::encode(&index);
-        Ok(Sealed { name: self.archive.name_of(&index, &head), cluster, head, body: self.file, body_bytes })
+        Ok(Sealed {
+            name: self.archive.name_of(&index, &head),
+            cluster,
+            period,
+            head,
+            body: self.file,
+            body_bytes,
+        })
     }
 }
 
@@ -91,6 +98,8 @@ impl Body {
 pub struct Sealed {
     name: String,
     cluster: ClusterId,
+    /// The length of the periods by which its slices are filed.
+    period: Option<Duration>,
     head: Vec<u8>,
     body: SpooledTempFile,
     body_bytes: u64,
@@ -111,6 +120,7 @@ pub struct SliceWriter {
     body: Body,
     slices: Vec<(Slice, Section)>,
     period: Option<Range<Timestamp>>,
+    period_length: Duration,
 }
 
 impl SliceWriter {
@@ -173,7 +183,7 @@ impl SliceWriter {
 
     pub fn finish(self) -> Result<Sealed> {
         require(!self.slices.is_empty(), "an object must have a slice")?;
-        self.body.seal(Contents::Slices(self.slices))
+        self.body.seal(Contents::Slices(self.slices), Some(self.period_length))
     }
 }
 
@@ -230,13 +240,18 @@ impl PartWriter {
         )?;
         let (part, section) =
             (Part { cells, from: self.from, to, resumed, horizon }, self.body.end_section()?);
-        self.body.seal(Contents::Part(Box::new((part, section))))
+        self.body.seal(Contents::Part(Box::new((part, section))), None)
     }
 }
 
 impl Archive {
     pub fn slice_writer(&self, origin: Origin) -> SliceWriter {
-        SliceWriter { body: Body::new(self, origin), slices: Vec::new(), period: None }
+        SliceWriter {
+            body: Body::new(self, origin),
+            slices: Vec::new(),
+            period: None,
+            period_length: self.period(),
+        }
     }
 
     /// Begins a part at a cell. Its rows must have every write below `from`.
@@ -249,7 +264,12 @@ impl Archive {
         let (name, bytes) = (object.name.clone(), object.bytes());
         self.check_cluster(object.cluster, || name.clone())?;
         object.body.rewind()?;
-        if self.store(&name, object.head.chain(&mut object.body), bytes)? {
+        self.check_label()?;
+        if object.period.is_some_and(|period| period != self.period()) {
+            let cause = "the archive was begun again, with another period".into();
+            return Err(Error::Unreachable { object: self.bucket.url_of(&name), cause });
+        }
+        if self.upload(&name, object.head.chain(&mut object.body), bytes)? {
             return Ok(());
         }
         let bytes = self.wait(self.bucket.size(&name))?;
@@ -262,20 +282,25 @@ impl Archive {
     }
 
     pub(crate) fn store(&self, name: &str, content: impl Read, bytes: u64) -> Result<bool> {
-        if !self.bucket.is_folder() {
-            return self.wait(self.bucket.create(name, content, bytes));
+        if self.bucket.is_folder() {
+            self.check_label()?;
         }
-        // A folder that is no longer mounted would be made anew, on the node's own disk.
-        self.check_mounted()?;
-        let is_new = self.wait(self.bucket.create(name, content, bytes))?;
-        // The mount may have gone meanwhile. If it is back already, it hides what was written beneath it.
-        self.check_mounted()?;
-        self.wait(self.bucket.size(name)).map(|_| is_new)
+        self.upload(name, content, bytes)
     }
 
-    fn check_mounted(&self) -> Result<()> {
-        let has_label = self.wait(self.bucket.has(LABEL))?;
-        if has_label { Ok(()) } else { Err(Error::NoArchive { url: self.bucket.url_of("") }) }
+    /// Check the label first, or a folder that is no longer mounted would be made anew, on the node's own disk.
+    fn upload(&self, name: &str, content: impl Read, bytes: u64) -> Result<bool> {
+        let is_new = self.wait(self.bucket.create(name, content, bytes))?;
+        // The mount may have gone meanwhile. If it is back already, it hides what was written beneath it.
+        if self.bucket.is_folder() {
+            self.check_label()?;
+        }
+        // A gateway may have answered in the bucket's place.
+        if self.wait(self.bucket.size(name))? != bytes && is_new {
+            let cause = "its upload was accepted, but it has another length".into();
+            return Err(Error::Unreachable { object: self.bucket.url_of(name), cause });
+        }
+        Ok(is_new)
     }
 }
 

@@ -7,6 +7,7 @@
 //! through a [`Link`], which is cut when the archive changes or the node stops.
 
 mod access;
+mod audit;
 mod bases;
 mod known;
 mod parking;
@@ -19,7 +20,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tessera_archive::{Archive, Origin};
+use tessera_archive::{Archive, Origin, Probe};
 use tessera_map::Map;
 use tessera_model::{Epoch, NodeId, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Duty, Ending, Order, Region, Shipped};
@@ -73,14 +74,10 @@ impl Archiver {
 
     /// Shows that this node can read and write an archive, as [`ArchiveAccess::probe`] says.
     /// That may have been emptied, so the node then looks for its bases afresh.
-    pub fn probe(
-        &self,
-        map: &Map,
-        to: &tessera_map::Destination,
-        nonce: u64,
-        is_first: bool,
-    ) -> Result<(), ShippingError> {
-        self.access.probe(map, to, nonce, is_first)?;
+    pub fn probe(&self, map: &Map, to: &tessera_map::Destination, probe: Probe) -> Result<(), ShippingError> {
+        // If only the label has gone, the slices that are left are filed by its period.
+        let link = self.link.lock().clone().filter(|link| link.destination().url == to.url);
+        self.access.probe(map, to, probe, link.and_then(|link| link.archive.get().map(Archive::period)))?;
         self.link.lock().iter().for_each(|link| link.known.lock().forget_parts());
         Ok(())
     }
@@ -155,6 +152,7 @@ impl<'a> Shipping<'a> {
         link.spawn("ship-slices", move |link| slices::ship(link, ordered, receipts))?;
         link.spawn("ship-joined", move |link| slices::join(link, received))?;
         link.spawn("ship-parked", parking::keep_short)?;
+        link.spawn("ship-audit", audit::keep)?;
         link.spawn("ship-bases", bases::keep)
     }
 
@@ -210,7 +208,7 @@ struct Link {
     meters: Arc<Meters>,
     known: Mutex<Known>,
     /// For each [`Job`].
-    failures: [Mutex<Option<String>>; 2],
+    failures: [Mutex<Option<String>>; 3],
     line: Mutex<Line>,
 }
 
@@ -224,6 +222,7 @@ struct Line {
 enum Job {
     Slices,
     Bases,
+    Audit,
 }
 
 impl Link {

@@ -50,7 +50,7 @@ const CALLS_PER_WRITE_MAX: usize = 128;
 /// What a call costs beside its headers and messages, and what a header costs beside its text.
 const CALL_BYTES: usize = 8 << 10;
 const HEADER_BYTES: usize = 128;
-/// Of a message to any service but `Store`, unless it is a whole map.
+/// Of a message to any service but `Store`, unless it is a whole map or all of a node's ranges.
 const QUESTION_BYTES_MAX: usize = 64 << 10;
 /// Frees the streams of clients that vanished without closing their connection.
 const KEEPALIVE: Duration = Duration::from_secs(30);
@@ -144,7 +144,7 @@ async fn serve(
     let path = head.uri.path();
     let bytes_max = match path {
         _ if path.starts_with(store::PATH) => REQUEST_BATCH_BYTES_MAX,
-        "/tessera.v1.Admin/Found" => ADMIN_BYTES_MAX,
+        "/tessera.v1.Admin/Found" | "/tessera.v1.Admin/Load" => ADMIN_BYTES_MAX,
         _ => QUESTION_BYTES_MAX,
     };
     let mut call = Call {

@@ -1,8 +1,10 @@
 //! `tessera backup`, and what it shares with `export`, `feed` and `import`.
 
 mod access;
+mod confirm;
 mod control;
 mod health;
+mod newest;
 mod restorable;
 pub mod time;
 mod upkeep;
@@ -14,6 +16,7 @@ use tessera_archive::Checkpoint;
 
 pub use self::access::{Access, Counts, Source, exit_of, to_stdout};
 pub use self::health::{ArchiveStatus, warn_of_unshipped_writes};
+pub use self::newest::newest;
 use crate::common::Common;
 
 /// Back the cluster up continuously to a folder or a bucket, and look after that archive

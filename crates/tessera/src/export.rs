@@ -8,8 +8,12 @@ use bytes::Bytes;
 use tessera_archive::Error;
 use tessera_model::{Key, Row, Span, Timestamp, Version};
 
-use crate::backup::{Source, time, to_stdout};
+use crate::backup::{Source, newest, time, to_stdout};
 use crate::output::{count, note, roughly, unescape};
+
+/// It is written only with the next row, or after the last. So what a failed or killed export leaves ends within a
+/// line, and no reader takes it for whole.
+const LINE_END: &str = "\"}\n";
 
 /// Print every row as it was at one moment, from an archive
 ///
@@ -38,7 +42,7 @@ pub struct Args {
 pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
     let span = span_of(&prefix.unwrap_or_default(), after);
     let work = source.read(move |archive, counts| {
-        let at = at.map_or_else(|| archive.newest(), Ok)?;
+        let at = at.map_or_else(|| newest(archive), Ok)?;
         note(format_args!("exporting at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
         let cut = match archive.cut_of_values(&span, at) {
             // A node has joined small objects since they were listed.
@@ -50,9 +54,14 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));
             for row in cut {
                 let (cell, row) = row?;
+                line.clear();
+                line.extend((counts.rows() > 0).then_some(LINE_END));
                 spell(&mut line, cell.key(), &row);
                 stdout.write_all(line.as_bytes())?;
                 counts.add_row();
+            }
+            if counts.rows() > 0 {
+                stdout.write_all(LINE_END.as_bytes())?;
             }
             stdout.flush()?;
             note(format_args!("exported {}", count(counts.rows(), "row")));
@@ -69,14 +78,13 @@ fn span_of(prefix: &[u8], after: Option<Bytes>) -> Span {
     Span { start: Key::new(prefix).max(next), end }
 }
 
-/// Nothing in a line needs escaping.
+/// All of a line but its end. Nothing in it needs escaping.
 fn spell(line: &mut String, key: &[u8], row: &Row) {
     let mut version = [0; 2 * Version::BYTES];
     hex::encode_to_slice(row.version.to_bytes(), &mut version).expect("a byte has two digits");
-    line.clear();
     line.push_str(r#"{"key":""#);
     BASE64_STANDARD.encode_string(key, line);
     line.push_str(r#"","value":""#);
     BASE64_STANDARD.encode_string(&*row.value, line);
-    line.extend([r#"","version":""#, str::from_utf8(&version).expect("digits are text"), "\"}\n"]);
+    line.extend([r#"","version":""#, str::from_utf8(&version).expect("digits are text")]);
 }

@@ -21,12 +21,14 @@ use tessera_model::{Key, Timestamp, VALUE_BYTES_MAX, Version};
 use crate::backup::{Access, Counts, time};
 use crate::common::Common;
 use crate::exit::Exit;
-use crate::output::count;
+use crate::founding::CLOCK_TOLERANCE;
+use crate::output::{count, note};
 
 /// Room for the largest row, even if its slashes are escaped.
 const LINE_BYTES_MAX: usize = 4 * VALUE_BYTES_MAX;
-/// A cluster orders every transaction after its rows' versions, so one from the far future would expire all request ids.
-const CLOCK_LEAD_MAX: Duration = Duration::from_secs(60);
+/// Timestamps stay ahead for long after the clocks were wrong. But a cluster orders every transaction after its rows'
+/// versions, so those must leave it room.
+const LEAD_MAX: Duration = Duration::from_hours(100 * 365 * 24);
 
 /// Make a new archive of the lines that `tessera export` prints, or of a running cluster's rows
 ///
@@ -74,6 +76,12 @@ pub async fn run(Args { file, from_cluster, to, access }: Args, common: &Common)
         Ok((import.finish(&to, time::now(), || counts.add_row())?, counts.rows()))
     });
     let (at, rows) = work.await?;
+    if at > time::now() + CLOCK_TOLERANCE {
+        note(format_args!(
+            "the versions reach {}, which is ahead of this machine's clock; a restored cluster's timestamps begin there",
+            time::show(at)
+        ));
+    }
     common
         .print(json!({"at": at.to_string(), "rows": rows}), format_args!("Imported {}.", count(rows, "row")));
     Ok(())
@@ -87,15 +95,21 @@ fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
         Box::new(File::open(file).map_err(unreadable)?)
     };
     let (mut input, mut line) = (BufReader::with_capacity(256 << 10, input), Vec::new());
-    let latest = time::now() + CLOCK_LEAD_MAX;
+    let (latest, mut has_rows) = (time::now() + LEAD_MAX, false);
     while input.by_ref().take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).map_err(unreadable)? > 0
     {
         let number = counts.add_input();
         let wrong = |why| Exit::Invalid.because(format!("line {number}: {why:#}; nothing was written"));
         if let Some((key, value, version)) = parse(&line, latest).map_err(wrong)? {
             import.push(number, &key, &value, version)?;
+            has_rows = true;
         }
         line.clear();
+    }
+    if !has_rows {
+        return Err(
+            Exit::Invalid.because("there are no rows, as after an export that failed; nothing was written")
+        );
     }
     Ok(())
 }
@@ -107,8 +121,10 @@ fn parse(line: &[u8], latest: Timestamp) -> Result<Option<(Key, Vec<u8>, Version
     if text.is_empty() {
         return Ok(None);
     }
-    let Line { key, value, version } = serde_json::from_slice(text)
-        .map_err(|error| anyhow!(error.to_string().replace(" at line 1 ", " at ")))?;
+    let Line { key, value, version } = serde_json::from_slice(text).map_err(|error| {
+        let hint = if error.is_eof() { ", as when an export was cut short" } else { "" };
+        anyhow!(error.to_string().replace(" at line 1 ", " at ") + hint)
+    })?;
     let key = checked_key("the key", &BASE64_STANDARD.decode(&*key).ok().context("the key is not base64")?)?;
     let value = BASE64_STANDARD.decode(&*value).ok().context("the value is not base64")?;
     ensure!(
@@ -122,9 +138,6 @@ fn parse(line: &[u8], latest: Timestamp) -> Result<Option<(Key, Vec<u8>, Version
         ),
         None => Version { at: Timestamp(1), ..Version::default() },
     };
-    ensure!(
-        version.at <= latest,
-        "the version lies in the future; leave it out, or set this machine's clock"
-    );
+    ensure!(version.at <= latest, "the version lies in the future, by over a century; leave it out");
     Ok(Some((key, value, version)))
 }

@@ -45,9 +45,12 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let nodes: Vec<_> = map.members().map(|member| &member.profile.name).collect();
     let mut founded = json!({"cluster": cluster, "epoch": map.epoch(), "nodes": nodes, "ranges": ranges});
     map.restored().inspect(|cut| founded["at"] = cut.at.to_string().into());
+    let cut =
+        map.restored().map(|cut| format!(", restored at {} ({})", cut.at, crate::backup::time::show(cut.at)));
+    let cut = cut.unwrap_or_default();
     common.print(
         founded,
-        format_args!("founded cluster {cluster} with {} on {}", count(ranges, "range"), some_of(&nodes)),
+        format_args!("founded cluster {cluster} with {} on {}{cut}", count(ranges, "range"), some_of(&nodes)),
     );
     Ok(())
 }

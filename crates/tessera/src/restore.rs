@@ -15,7 +15,7 @@ use tessera_map::{Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
 use tessera_node::ArchivedSettings;
 
-use crate::backup::{Access, Counts, time};
+use crate::backup::{Access, Counts, newest, time};
 use crate::certificate;
 use crate::cluster::Cluster;
 use crate::exit::Exit;
@@ -33,6 +33,8 @@ pub struct Args {
     #[arg(long, value_name = "URL", conflicts_with = "cluster_version")]
     restore: Option<String>,
     /// Restore every transaction below this time: nanoseconds since 1970, or RFC 3339 [default: the newest possible]
+    ///
+    /// Without it, the command refuses an archive that has later writes than it can restore.
     #[arg(long, value_name = "TIME", value_parser = time::parse, requires = "restore")]
     at: Option<Timestamp>,
     #[command(flatten)]
@@ -44,8 +46,6 @@ pub struct Restore {
     url: String,
     archive: Archive,
     at: Timestamp,
-    /// Else it is the newest, which moves on while the archive's cluster runs.
-    is_time_chosen: bool,
     /// An import has none.
     archived: Option<ArchivedSettings>,
 }
@@ -61,20 +61,10 @@ impl Args {
             if archived.is_none() {
                 note("the archive has no settings, as after an import, so the cluster gets the usual ones");
             }
-            Ok(Some(Restore { url, archive, at, is_time_chosen: chosen.is_some(), archived }))
+            Ok(Some(Restore { url, archive, at, archived }))
         });
         open.await
     }
-}
-
-/// A lost object must not pass for the archive's end.
-fn newest(archive: &Archive) -> Result<Timestamp> {
-    let at = archive.newest()?;
-    let Some(gap) = archive.gap_after(at)? else { return Ok(at) };
-    Err(Exit::Refused.because(format!(
-        "{gap}, so the later ones cannot be restored; put the objects back below slices/, or give up all after {} with --at {at}",
-        time::show(at)
-    )))
 }
 
 impl Restore {
@@ -86,10 +76,16 @@ impl Restore {
     pub async fn founded_earlier(&self, answers: &[Answer]) -> Result<Option<Map>> {
         let Some(member) = answers.iter().find(|answer| answer.token.is_none()) else { return Ok(None) };
         let map = Cluster::open(std::slice::from_ref(&member.address)).await?.map;
-        let is_ours = |cut: &Restored| {
-            cut.source == self.archive.cluster() && (cut.at == self.at || !self.is_time_chosen)
-        };
-        if !map.restored().is_some_and(is_ours) {
+        let earlier = map.restored().filter(|cut| cut.source == self.archive.cluster());
+        if let Some(&Restored { at, .. }) = earlier.filter(|cut| cut.at != self.at) {
+            return Err(Exit::Refused.because(format!(
+                "{} has a cluster that did not begin with this cut, but with that of {}, so nothing was restored; \
+                 a restore needs nodes with empty data folders. To resume that earlier restore, give --at {at}",
+                member.profile.name,
+                time::show(at)
+            )));
+        }
+        if earlier.is_none() {
             return Err(Exit::Refused.because(format!(
                 "{} has a cluster that did not begin with this cut; a restore needs nodes with empty data folders",
                 member.profile.name

@@ -12,7 +12,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::merge::Merge;
 use super::section::{Pace, SectionReader, ahead};
-use crate::archive::LABEL;
 use crate::error::require;
 use crate::format::head::{Slice, Stored};
 use crate::region::Coverage;
@@ -188,7 +187,7 @@ impl Archive {
             None => self.newest(),
         };
         // A folder that is not mounted looks empty, which must not be taken for a lost cursor.
-        let check_present = || self.wait(self.bucket.size(LABEL));
+        let check_present = || self.check_label();
         check_present()?;
         let after = after.map_or_else(|| oldest().map(|time| Cursor::since(self.cluster(), time)), Ok);
         let feed = after.and_then(|after| {

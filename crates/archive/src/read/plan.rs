@@ -12,7 +12,7 @@ use super::sort::Sorter;
 use super::tiling::Piece;
 use crate::error::require;
 use crate::region::span_of;
-use crate::{Archive, Cut, Gap, Note, NoteKind, Region, Result, cells_of, format};
+use crate::{Archive, Cut, Error, Note, NoteKind, Region, Result, cells_of, format};
 
 /// Notes that are stored at once.
 const PUTS_MAX: usize = 16;
@@ -55,12 +55,21 @@ impl Archive {
         Ok(starts)
     }
 
-    /// The first break from that time on in slices that later go on.
-    pub fn gap_after(&self, at: Timestamp) -> Result<Option<Gap>> {
-        let (coverage, later) =
-            (self.survey(at, &mut Err, |_, _, _| Ok(()))?, Region::all_keys(at..Timestamp::MAX));
-        let breaks = coverage.breaks(&later).into_iter().filter(|gap| gap.region.times.end < Timestamp::MAX);
-        Ok(breaks.min_by_key(|gap| gap.region.times.start))
+    /// Fails where a [`plan`](Self::plan) would, but stores nothing.
+    pub fn confirm(&self, spans: &[Span], at: Timestamp) -> Result<()> {
+        let confirm = || self.each_piece(&self.bases_of_spans(spans, at)?, |_| Ok(()));
+        self.check_label()?;
+        match confirm() {
+            // Objects may have been joined or pruned since they were listed.
+            Err(Error::Missing { .. } | Error::Gap(_)) => confirm(),
+            confirmed => confirmed,
+        }
+    }
+
+    fn bases_of_spans(&self, spans: &[Span], at: Timestamp) -> Result<Vec<Basis>> {
+        let mut cells: Vec<_> = spans.iter().flat_map(cells_of).collect();
+        cells.sort_by(|a, b| a.start.cmp(&b.start));
+        self.bases(&cells, at)
     }
 
     /// Tiles the archive once, and stores a note for each span that names what its cut reads.
@@ -68,9 +77,7 @@ impl Archive {
     pub fn plan(&self, spans: &[Span], at: Timestamp) -> Result<Vec<Planned>> {
         let is_sorted = spans.is_sorted_by(|a, b| a.end <= b.start) && !spans.iter().any(Span::is_empty);
         require(is_sorted, "a plan's spans must be in order, and neither overlap nor be empty")?;
-        let mut cells: Vec<_> = spans.iter().flat_map(cells_of).collect();
-        cells.sort_by(|a, b| a.start.cmp(&b.start));
-        let bases = self.bases(&cells, at)?;
+        let bases = self.bases_of_spans(spans, at)?;
         let mut plans: Vec<_> =
             spans.iter().map(|_| Plan { bases: Vec::new(), pieces: Vec::new() }).collect();
         for basis in &bases {

@@ -24,6 +24,15 @@ pub struct Windows {
     pub end: Option<Gap>,
 }
 
+/// What one survey has found.
+pub(super) struct Newest {
+    /// The last times that can be restored.
+    pub window: RangeInclusive<Timestamp>,
+    pub coverage: Coverage,
+    /// When the last part of a base was begun.
+    pub last_base: Timestamp,
+}
+
 impl Archive {
     /// Reads every head, a period at a time.
     pub fn windows(&self) -> Result<Windows> {
@@ -33,17 +42,31 @@ impl Archive {
 
     /// The newest time that can be restored. If the newest base has one, it reads no head of a slice from before that.
     pub fn newest(&self) -> Result<Timestamp> {
+        Ok(*self.survey_newest()?.window.end())
+    }
+
+    pub(super) fn survey_newest(&self) -> Result<Newest> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
         let starts: RangeMap<_, _> = parts.iter().map(|part| (part.cells.clone(), part.from)).collect();
-        let since = |time| self.windows_of(&parts, &self.survey(time, &mut Err, |_, _, _| Ok(()))?);
+        let since = |time| {
+            let coverage = self.survey(time, &mut Err, |_, _, _| Ok(()))?;
+            self.windows_of(&parts, &coverage).map(|windows| (windows, coverage))
+        };
         let last = |windows: &Windows| windows.restorable.last().map(|window| *window.end());
-        let mut windows = since(starts.iter().map(|(_, &from)| from).min().unwrap_or_default())?;
+        let (mut windows, mut coverage) =
+            since(starts.iter().map(|(_, &from)| from).min().unwrap_or_default())?;
         if last(&windows) < parts.iter().map(|part| part.to).max() {
-            windows = since(Timestamp(0))?;
+            (windows, coverage) = since(Timestamp(0))?;
         }
         let no_base = || Gap { region: Region::all_keys(ALWAYS), kind: GapKind::NoBase };
-        let newest = last(&windows);
-        newest.ok_or_else(|| windows.gaps.pop().or(windows.end).unwrap_or_else(no_base).into())
+        let Some(window) = windows.restorable.pop() else {
+            return Err(windows.gaps.pop().or(windows.end).unwrap_or_else(no_base).into());
+        };
+        Ok(Newest {
+            window,
+            coverage,
+            last_base: parts.iter().map(|part| part.from).max().unwrap_or_default(),
+        })
     }
 
     /// What the slices cover from a time's period on. They are compared, after `sift` has seen them with their period's start.

@@ -1,7 +1,9 @@
 //! The archive's readers, held against a serial model, on a folder and on an S3 server.
 
 mod damage;
+mod ends;
 mod format;
+mod gateways;
 mod histories;
 mod model;
 mod pruning;

@@ -10,17 +10,17 @@ use tessera_model::Value;
 
 use crate::support::*;
 
-const URL: &str = "s3://bucket/some/prefix";
+pub const URL: &str = "s3://bucket/some/prefix";
 const SECRET: &str = "the-secret-key";
 
-struct Server {
+pub struct Server {
     process: Child,
-    endpoint: String,
+    pub endpoint: String,
     folder: TempDir,
 }
 
 impl Server {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
         std::fs::create_dir(folder.path().join("bucket")).unwrap();
         let process = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/bin/s3s-fs"))
@@ -49,7 +49,7 @@ impl Drop for Server {
     }
 }
 
-fn at(endpoint: &str, changes: &[(&str, &str)]) -> Options {
+pub fn at(endpoint: &str, changes: &[(&str, &str)]) -> Options {
     let usual = [
         ("AWS_ENDPOINT_URL", endpoint),
         ("AWS_METADATA_ENDPOINT", endpoint),
@@ -63,7 +63,7 @@ fn at(endpoint: &str, changes: &[(&str, &str)]) -> Options {
     }
 }
 
-fn listen() -> (TcpListener, String) {
+pub fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     (listener, endpoint)

@@ -1,9 +1,11 @@
 //! Which archives a node may write to, and the check that all nodes find the same one at a URL.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use tessera_archive::{Archive, Location, NoteKind, Options};
-use tessera_map::{Destination, Map};
+use tessera_archive::{Archive, Location, NoteKind, Options, Probe};
+use tessera_map::{ClusterVersion, Destination, Map};
+use tessera_model::Timestamp;
 use tessera_protocol::disk::is_outcome_row;
 
 use crate::LoadOrder;
@@ -38,6 +40,8 @@ pub enum ShippingError {
     MissedRemoval,
     #[error("the change log cannot be read: {0}")]
     Log(std::io::Error),
+    #[error("a restore of what was shipped would fail: {0}")]
+    Unrestorable(tessera_archive::Error),
 }
 
 impl ArchiveAccess {
@@ -75,27 +79,33 @@ impl ArchiveAccess {
             .of_cluster(order.cut.source)?)
     }
 
-    /// The first node begins the archive if there is none, and writes the nonce. Each other reads it, and writes it again.
+    /// An archive that it begins has the given period, or else one that suits the tick.
     pub(super) fn probe(
         &self,
         map: &Map,
         to: &Destination,
-        nonce: u64,
-        is_first: bool,
+        probe: Probe,
+        period: Option<Duration>,
     ) -> Result<(), ShippingError> {
-        let url = self.accept(map, &to.url)?;
-        let archive = if is_first {
-            Archive::create(&url, map.cluster(), self.options(to))?
-        } else {
-            match self.open(map, to) {
-                Ok(archive) if archive.notes(NoteKind::Probe)?.iter().any(|it| it.number == nonce) => archive,
-                Ok(_) | Err(ShippingError::Archive(tessera_archive::Error::NoArchive { .. })) => {
-                    return Err(ShippingError::NotShared(url));
-                }
-                Err(error) => return Err(error),
-            }
-        };
-        Ok(archive.put_note(NoteKind::Probe, nonce, &[]).map(drop)?)
+        let (url, usual) = (self.accept(map, &to.url)?, self.options(to));
+        let options = Options { period: period.unwrap_or(usual.period), ..usual };
+        probe.run(&url, map.cluster(), options)?.then_some(()).ok_or(ShippingError::NotShared(url))
+    }
+
+    /// Opens the archive afresh, as a restore does, and fails unless it has this cut. If it `closes`, it notes that there.
+    pub fn confirm(
+        &self,
+        map: &Map,
+        to: &Destination,
+        at: Timestamp,
+        closes: bool,
+    ) -> Result<(), ShippingError> {
+        let archive = self.open(map, to)?;
+        archive.confirm(&[tessera_model::Span::data()], at).map_err(ShippingError::Unrestorable)?;
+        if closes && map.version() >= ClusterVersion::V9 {
+            archive.put_note(NoteKind::Closed, at.0, &[])?;
+        }
+        Ok(())
     }
 
     fn options(&self, to: &Destination) -> Options {
@@ -104,7 +114,7 @@ impl ArchiveAccess {
             object_memory_bytes: usize::MAX,
             period: to.tick.saturating_mul(PERIOD_TICKS),
             // All of a node's work is tried again anyway, and another holder may have done it by then.
-            retry_for: std::time::Duration::from_secs(2),
+            retry_for: Duration::from_secs(2),
             ..Options::new(is_outcome_row)
         }
     }

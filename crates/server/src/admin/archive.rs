@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tessera_api::pb;
+use tessera_archive::{Error, Probe};
 use tessera_map::{ClusterVersion, Destination, Map};
+use tessera_model::Timestamp;
 use tessera_node::{ArchiveAccess, ArchiveStatus, Handle, ShippingError, SpanStatus};
 use tonic::Status;
 
@@ -31,8 +33,24 @@ fn refusal(error: ShippingError) -> Status {
 
 pub async fn probe(node: Handle, map: Map, request: pb::ProbeArchiveRequest) -> Result<(), Status> {
     let to = destination(&map, &node.archiver().access, &request.archive.unwrap_or_default())?;
-    let work = move || node.archiver().probe(&map, &to, request.nonce, request.first);
+    let probe = Probe { nonce: request.nonce, is_first: request.first, is_trial: request.trial };
+    let work = move || node.archiver().probe(&map, &to, probe);
     tessera_access::on_own_thread("ship-probe", work).await?.map_err(refusal)
+}
+
+pub async fn confirm(node: Handle, map: Map, request: pb::ConfirmCutRequest) -> Result<(), Status> {
+    let pb::Archive { url, tick_ms } = request.archive.unwrap_or_default();
+    let to = Destination { url, tick: Duration::from_millis(tick_ms.into()) };
+    let work = move || node.archiver().access.confirm(&map, &to, Timestamp(request.at), request.closes);
+    tessera_access::on_own_thread("ship-confirm", work).await?.map_err(|error| match error {
+        ShippingError::Unrestorable(Error::Gap(gap)) => Status::data_loss(gap.to_string()),
+        ShippingError::Unrestorable(error)
+            if !(error.is_of_access() || matches!(error, Error::Missing { .. } | Error::Pruned { .. })) =>
+        {
+            Status::failed_precondition(error.to_string())
+        }
+        error => Status::unavailable(error.to_string()),
+    })
 }
 
 pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status> {

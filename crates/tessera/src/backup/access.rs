@@ -1,7 +1,9 @@
 //! How a command gets at an archive, shows its progress, and ends if it fails.
 
 use std::fmt::Display;
-use std::io::{self, BufWriter, ErrorKind, StdoutLock, Write};
+use std::fs::File;
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -129,8 +131,9 @@ impl Counts {
 }
 
 /// For output of any length. A reader that has gone away, as `head` does, is no failure, but a full disk is.
-pub fn to_stdout(write: impl FnOnce(&mut BufWriter<StdoutLock>) -> Result<()>) -> Result<()> {
-    let mut stdout = BufWriter::with_capacity(256 << 10, io::stdout().lock());
+pub fn to_stdout(write: impl FnOnce(&mut BufWriter<File>) -> Result<()>) -> Result<()> {
+    // `Stdout` would hold back what follows the last line break.
+    let mut stdout = BufWriter::with_capacity(256 << 10, io::stdout().as_fd().try_clone_to_owned()?.into());
     let Err(error) = write(&mut stdout).and_then(|()| Ok(stdout.flush()?)) else { return Ok(()) };
     match error.downcast_ref().map(io::Error::kind) {
         Some(ErrorKind::BrokenPipe) => Ok(()),

@@ -11,9 +11,10 @@ use tessera_map::{Destination, Member};
 use tessera_model::Timestamp;
 use tonic::{Code, Status};
 
+use super::confirm::{self, in_contract, wait_until_confirmed};
 use super::restorable::wait_until_restorable;
 use super::time;
-use crate::cluster::{Cluster, ask_each};
+use crate::cluster::{Cluster, PATIENCE, ask_each};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{note, some_of};
@@ -28,9 +29,9 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
     let mut cluster = Cluster::open(&common.addr).await?;
     let present = cluster.map.archive().map(|setting| setting.destination.clone());
     let tick = tick.or(present.as_ref().map(|present| present.tick)).unwrap_or(Duration::from_secs(1));
-    let archive = pb::Archive { url: url.clone(), tick_ms: tick.as_millis() as u32 };
-    probe(&cluster, &archive, without).await?;
     let wanted = Destination { url, tick };
+    let archive = in_contract(&wanted);
+    probe(&cluster, &archive, without).await?;
     if present.as_ref() != Some(&wanted) {
         cluster
             .change(Change::StartBackup(archive), |map| {
@@ -42,33 +43,39 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
         note(format_args!("nothing more is written to {}", earlier.url));
     }
     note(format_args!("the nodes write to {}, and go on if this command is stopped", wanted.url));
-    print_restorable(wait_until_restorable(&mut cluster, false).await?, common);
+    print_restorable(wait_until_confirmed(&mut cluster, false).await?, common);
     Ok(())
 }
 
 pub async fn now(new_base: bool, common: &Common) -> Result<()> {
     let mut cluster = Cluster::open(&common.addr).await?;
-    print_restorable(wait_until_restorable(&mut cluster, new_base).await?, common);
+    print_restorable(wait_until_confirmed(&mut cluster, new_base).await?, common);
     Ok(())
 }
 
 pub async fn stop(common: &Common) -> Result<()> {
     let mut cluster = Cluster::open(&common.addr).await?;
-    let Some(Destination { url, tick }) = cluster.map.archive().map(|setting| setting.destination.clone())
-    else {
+    let Some(to) = cluster.map.archive().map(|setting| setting.destination.clone()) else {
         common.print(json!({"at": null}), "The cluster has no archive.");
         return Ok(());
     };
-    let last = tokio::time::timeout(STOP_PATIENCE + 2 * tick, wait_until_restorable(&mut cluster, false));
-    let at = last.await.ok().transpose()?;
+    let last = tokio::time::timeout(STOP_PATIENCE + 2 * to.tick, wait_until_restorable(&mut cluster, false));
+    let mut at = last.await.ok().transpose()?;
     cluster.change(Change::StopBackup(pb::StopBackup {}), |map| map.archive().is_none()).await?;
+    if let Some(last) = at {
+        let request = pb::ConfirmCutRequest { archive: Some(in_contract(&to)), at: last.0, closes: true };
+        if let Err(status) = confirm::confirm(&cluster, request, PROBE_PATIENCE).await {
+            note(format_args!("warning: the last cut was not found in the archive: {}", status.message()));
+            at = None;
+        }
+    }
     let end = match at {
         Some(at) => format!("It can restore {}", time::show(at)),
         None => "It may lack the last writes; `tessera backup verify` shows what it can restore".into(),
     };
     common.print(
         json!({"at": at.map(|at| at.to_string())}),
-        format_args!("Nothing more is written to {url}. {end}."),
+        format_args!("Nothing more is written to {}. {end}.", to.url),
     );
     Ok(())
 }
@@ -77,16 +84,24 @@ fn print_restorable(at: Timestamp, common: &Common) {
     common.print(json!({"at": at.to_string()}), format_args!("The archive can restore {}.", time::show(at)));
 }
 
-/// One node writes a nonce to the archive, and all others must find it there.
+/// One node writes a nonce to the archive, and all others must find it there. Only then is an archive begun.
 async fn probe(cluster: &Cluster, archive: &pb::Archive, without: &[String]) -> Result<()> {
     without.iter().try_for_each(|name| cluster.node(name).map(drop))?;
     let members: Vec<_> =
         cluster.present().filter(|member| !without.contains(&member.profile.name)).collect();
+    // A node of an earlier release knows no trial. It begins the archive if it is first, and needs one otherwise.
+    let addresses = members.iter().map(|member| &member.profile.client_address);
+    let builds =
+        ask_each(addresses, PATIENCE, async |admin| admin.identify(pb::IdentifyRequest::default()).await)
+            .await;
+    let mut members = Vec::from_iter(members.into_iter().zip(builds));
+    members.sort_by_key(|(_, build)| build.as_ref().map_or(u32::MAX, |build| build.newest_version));
+    let members = Vec::from_iter(members.into_iter().map(|(member, _)| member));
     let (writer, readers) =
         members.split_at_checked(1).ok_or_else(|| Exit::Invalid.because("--without leaves no node"))?;
     let nonce = fastrand::u64(..);
-    for (members, first) in [(writer, true), (readers, false)] {
-        let request = pb::ProbeArchiveRequest { archive: Some(archive.clone()), nonce, first };
+    for (members, first, trial) in [(writer, true, true), (readers, false, true), (writer, false, false)] {
+        let request = pb::ProbeArchiveRequest { archive: Some(archive.clone()), nonce, first, trial };
         let addresses = members.iter().map(|member| &member.profile.client_address);
         let answers =
             ask_each(addresses, PROBE_PATIENCE, async |admin| admin.probe_archive(request.clone()).await)

@@ -13,8 +13,7 @@ use tessera_client::{Client, Entry, Options, Pages, Range, Scan};
 use tessera_model::{ClusterId, Version};
 use tokio::runtime::Handle;
 
-use super::CLOCK_LEAD_MAX;
-use crate::backup::{Counts, time};
+use crate::backup::Counts;
 use crate::certificate;
 use crate::data::failure;
 use crate::exit::Exit;
@@ -34,7 +33,7 @@ pub fn read(
     let options = Options { timeout, slow, tls, cluster, ..Options::default() };
     let client = Handle::current().block_on(Client::connect_with(addresses, options));
     let client = client.map_err(|error| failure(error, cluster))?;
-    let (routing, hasher, latest) = (client.routing(), RandomState::new(), time::now() + CLOCK_LEAD_MAX);
+    let (routing, hasher) = (client.routing(), RandomState::new());
     let unquiet = |sign| {
         Exit::Refused.because(format!("{sign}; stop all writers, and run this again. Nothing was written"))
     };
@@ -42,12 +41,6 @@ pub fn read(
     let first = scan(&client, &routing.ranges, &hasher, |Entry { key, value, version }| {
         let version =
             version[..].try_into().ok().map(Version::from_bytes).context("a row's version is malformed")?;
-        if version.at > latest {
-            let (key, at) = (escape(key), time::show(version.at));
-            return Err(unquiet(format!(
-                "\"{key}\" was written at {at}, which by this machine's clock is after the import began"
-            )));
-        }
         Ok(import.push(counts.add_input(), key, value, version)?)
     })?;
     note("reading all rows again, to be sure that none has changed");

@@ -1,6 +1,7 @@
 //! A cluster that ships to an archive, and the commands that read it.
 
 mod bank;
+mod losses;
 mod parking;
 pub mod place;
 mod refusals;

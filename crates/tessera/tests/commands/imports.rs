@@ -176,3 +176,37 @@ fn a_quiet_cluster_is_carried_over_whole_and_its_ids_count_as_expired() {
     assert!(rows_of(&client) == rows);
     runtime.block_on(client.put("paid", "2")).unwrap();
 }
+
+#[test]
+fn what_a_failed_export_leaves_is_not_imported() {
+    let (place, copy) = (Place::new(), Place::new());
+    let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(100_000));
+    place.import(&Vec::from_iter((0..100).map(|number| line([number], &noise, 5))).join("\n")).succeeds();
+    let parts = fs::read_dir(place.0.path().join("archive/bases")).unwrap().flatten();
+    let part = parts.max_by_key(|part| part.metadata().unwrap().len()).unwrap().path();
+    let mut bytes = fs::read(&part).unwrap();
+    bytes[9_000_000] ^= 1;
+    fs::write(part, bytes).unwrap();
+    let export = place.run("export");
+    assert!(export.code == Some(1) && export.stdout.lines().count() > 1);
+    copy.import(&export.stdout).fails(2, "cut short");
+    copy.import("").fails(2, "no rows");
+    assert!(!copy.0.path().join("archive").exists());
+}
+
+#[test]
+fn rows_that_were_written_while_the_clocks_were_ahead_are_imported_and_can_be_changed() {
+    let (place, copy) = (Place::new(), Place::new());
+    let ahead = std::time::UNIX_EPOCH.elapsed().unwrap() + std::time::Duration::from_hours(48);
+    place.import(&line("alice", "100", ahead.as_nanos() as u64)).succeeds();
+    let dev = Dev::start(&format!("--nodes 3 --restore file://{}/archive", place.0.path().display()));
+    assert_eq!(dev.run("get alice").succeeds(), "100");
+    dev.run("put alice 0").succeeds();
+    tessera(&format!(
+        "import --from-cluster {} --to file://{}/archive",
+        dev.address(),
+        copy.0.path().display()
+    ))
+    .succeeds();
+    assert!(copy.run("export").succeeds().contains(r#""value":"MA==""#));
+}

@@ -17,17 +17,19 @@ async fn only_an_administrator_sets_an_archive_and_only_one_that_the_nodes_accep
     for holder in ["wallet", "n2"] {
         let tls = tessera_client::Tls::load(dev.certs(holder)).unwrap();
         let mut admin = tessera_client::admin(&dev.address(), Some(&tls)).unwrap();
-        let probe = pb::ProbeArchiveRequest { archive: Some(archive.clone()), nonce: 1, first: true };
+        let probe =
+            pb::ProbeArchiveRequest { archive: Some(archive.clone()), nonce: 1, first: true, trial: false };
         let refusals = [
             admin
                 .change(pb::ChangeRequest { change: Some(Change::StartBackup(archive.clone())) })
                 .await
                 .unwrap_err(),
             admin.probe_archive(probe).await.unwrap_err(),
+            admin.confirm_cut(pb::ConfirmCutRequest::default()).await.unwrap_err(),
             admin.cut_now(pb::CutNowRequest {}).await.unwrap_err(),
             admin.write_base(pb::WriteBaseRequest { range: 1, from: 0 }).await.unwrap_err(),
         ];
-        assert_eq!(refusals.map(|refusal| refusal.code()), [Code::PermissionDenied; 4]);
+        assert_eq!(refusals.map(|refusal| refusal.code()), [Code::PermissionDenied; 5]);
     }
     for outside in ["-2", "/../other"] {
         dev.refuses(&format!("backup start --to {}{outside}", place.url), 4, "to its --archives");

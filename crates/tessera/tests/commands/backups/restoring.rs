@@ -2,6 +2,7 @@
 
 mod failures;
 mod founders;
+mod newest;
 
 use rustix::process::Signal;
 use tessera_client::{Client, RequestId, Transaction};

@@ -1,0 +1,86 @@
+//! Where an archive ends, and what its newest cut leaves out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use tessera_model::{Key, Span, Timestamp};
+
+use super::section::Pace;
+use crate::region::keys_of;
+use crate::{Archive, Gap, NoteKind, Region, Result};
+
+/// Nodes ship at different moments, and one takes some seconds to step in for another.
+const RAGGED: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct End {
+    /// The newest time that can be restored.
+    pub at: Timestamp,
+    /// The backup was stopped in good order, and the cut has all that was answered until then.
+    pub is_closed: bool,
+    pub beyond: Beyond,
+}
+
+/// What the archive has after its newest cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Beyond {
+    Nothing,
+    /// Writes of the last few seconds, for which only some keys were shipped.
+    RaggedEnd,
+    /// Slices that go on after this.
+    Gap(Gap),
+    /// Later writes or rows. These are the times at which the keys' slices end, earliest first.
+    Writes(Vec<(Span, Timestamp)>),
+}
+
+impl Archive {
+    /// The time and the gaps come from one survey, so that an object which it missed cannot pass for the end.
+    pub fn end(&self) -> Result<End> {
+        let newest = self.survey_newest()?;
+        let at = *newest.window.end();
+        let is_closed =
+            self.notes(NoteKind::Closed)?.iter().any(|it| newest.window.contains(&Timestamp(it.number)));
+        let breaks = newest.coverage.breaks(&Region::all_keys(at..Timestamp::MAX));
+        let (ends, gaps): (Vec<_>, Vec<_>) =
+            breaks.into_iter().partition(|gap| gap.region.times.end == Timestamp::MAX);
+        // What was shipped since the survey does not count.
+        let last = ends.iter().map(|end| end.region.times.start).max().unwrap_or(at);
+        let beyond = if let Some(gap) = gaps.into_iter().min_by_key(|gap| gap.region.times.start) {
+            Beyond::Gap(gap)
+        } else if newest.last_base > at + RAGGED || self.has_writes(&Region::all_keys(at + RAGGED..last))? {
+            Beyond::Writes(reaches(&ends))
+        } else if self.has_writes(&Region::all_keys(at..last.min(at + RAGGED)))? {
+            Beyond::RaggedEnd
+        } else {
+            Beyond::Nothing
+        };
+        Ok(End { at, is_closed, beyond })
+    }
+
+    fn has_writes(&self, region: &Region) -> Result<bool> {
+        if region.is_empty() {
+            return Ok(false);
+        }
+        for period in self.periods(region.times.clone())? {
+            let slices = self.slices(self.list_slices(period.start.max(region.times.start))?, &mut Err)?;
+            for piece in self.tile(&slices, region)? {
+                let section = piece.slice.section;
+                if section.start < section.table_start
+                    && self.read_piece(&piece, Pace::SLICE).next()?.is_some()
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn reaches(ends: &[Gap]) -> Vec<(Span, Timestamp)> {
+    let mut alike = BTreeMap::<Timestamp, RangeSet<Key>>::new();
+    for Gap { region, .. } in ends {
+        alike.entry(region.times.start).or_default().insert(keys_of(&region.span));
+    }
+    alike.into_iter().flat_map(|(time, keys)| keys.into_iter().map(move |keys| (keys.into(), time))).collect()
+}

@@ -1,0 +1,78 @@
+//! Where an archive ends, and archives that go away or are begun again.
+
+use std::fs;
+use std::time::Duration;
+
+use tessera_archive::*;
+use tessera_model::{Span, Timestamp};
+
+use crate::support::*;
+
+const SECOND: u64 = 1_000_000_000;
+
+#[test]
+fn later_writes_of_some_keys_are_told_from_a_ragged_end() {
+    let folder = folder();
+    let options = Options { period: Duration::from_secs(300), ..options() };
+    let archive = Archive::create(&url(folder.path()), CLUSTER, options).unwrap();
+    base(10).write(&archive, &[]);
+    ship(&archive, 1, all(10..SECOND), &[put(11, "a", "1")]);
+    let beyond_after = |seconds: std::ops::Range<u64>, writes: &[Write]| {
+        let [_, upper] = halves(seconds.start * SECOND..seconds.end * SECOND);
+        ship(&archive, 1, upper, writes);
+        let end = archive.end().unwrap();
+        assert_eq!((end.at, end.is_closed), (Timestamp(SECOND), false));
+        end.beyond
+    };
+    assert_eq!(beyond_after(1..2, &[]), Beyond::Nothing);
+    assert_eq!(beyond_after(2..60, &[put(2 * SECOND, "z", "1")]), Beyond::RaggedEnd);
+    let [lower, upper] = halves(0..1).map(|region| region.span);
+    let reaches = vec![(lower, Timestamp(SECOND)), (upper, Timestamp(61 * SECOND))];
+    assert_eq!(beyond_after(60..61, &[put(60 * SECOND, "z", "2")]), Beyond::Writes(reaches));
+    assert!(matches!(beyond_after(62..63, &[]), Beyond::Gap(_)));
+}
+
+#[test]
+fn a_folder_that_is_away_does_not_look_empty() {
+    let (folder, archive) = fresh();
+    archive.put_note(NoteKind::Settings, 1, b"revoked").unwrap();
+    files(folder.path()).iter().try_for_each(fs::remove_file).unwrap();
+    fails_with(archive.notes(NoteKind::Settings), &["no archive"]);
+    fails_with(archive.verify(drop), &["no archive"]);
+}
+
+#[test]
+fn a_trial_leaves_no_archive_behind() {
+    let [shared, own] = [folder(), folder()];
+    let probe = |folder: &tempfile::TempDir, is_first, is_trial| {
+        Probe { nonce: 7, is_first, is_trial }.run(&url(folder.path()), CLUSTER, options()).unwrap()
+    };
+    assert!(probe(&shared, true, true) && probe(&shared, false, true));
+    assert!(!probe(&own, false, true) && !probe(&own, false, false));
+    for folder in [&shared, &own] {
+        fails_with(Archive::open(&url(folder.path()), options()), &["no archive"]);
+    }
+    assert!(probe(&shared, false, false));
+    Archive::open(&url(shared.path()), options()).unwrap();
+}
+
+#[test]
+fn a_writer_goes_by_the_period_of_an_archive_that_was_begun_again() {
+    let (folder, writer) = fresh();
+    let mut misfiled = writer.slice_writer(node(1));
+    misfiled.add(all(110..120), NEVER, []).unwrap();
+    let begin_again = |cluster| {
+        files(folder.path()).iter().try_for_each(fs::remove_file).unwrap();
+        let options = Options { period: Duration::from_nanos(33), ..options() };
+        Archive::create(&url(folder.path()), cluster, options).unwrap()
+    };
+    let reader = begin_again(CLUSTER);
+    fails_with(writer.put(&mut misfiled.finish().unwrap()), &["begun again"]);
+    base(110).write(&writer, &[]);
+    ship(&writer, 1, all(110..120), &[put(115, "a", "1")]);
+    reader.confirm(&[Span::data()], Timestamp(120)).unwrap();
+    fails_with(reader.confirm(&[Span::data()], Timestamp(121)), &["lacks the writes"]);
+
+    begin_again(tessera_model::ClusterId(5));
+    fails_with(writer.put_note(NoteKind::Settings, 1, b""), &["belongs to cluster"]);
+}

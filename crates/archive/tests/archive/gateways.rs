@@ -1,0 +1,131 @@
+//! A gateway before the bucket gives answers of its own.
+
+use std::io::{BufRead, BufReader, Read, Write as _};
+use std::net::TcpStream;
+use std::sync::{Arc, Mutex};
+
+use tessera_archive::*;
+use tessera_model::Timestamp;
+
+use crate::s3::{Server, URL, at, listen};
+use crate::support::*;
+
+/// A status with any further headers, and a body.
+type Answer = (&'static str, &'static str);
+/// Is given each request's head, which it may change.
+type Rule = Box<dyn FnMut(&mut String) -> Option<Answer> + Send>;
+
+const NO_ROUTE: Answer = ("404 Not Found", "no route to this service");
+const REDIRECT: Answer = ("303 See Other\r\nlocation: /notice", "");
+const NOTICE: Answer = ("200 OK\r\netag: \"1\"", "<html><body>Back soon.</body></html>");
+
+struct Gateway {
+    rule: Arc<Mutex<Rule>>,
+    options: Options,
+    _server: Server,
+}
+
+impl Gateway {
+    fn start() -> Self {
+        let (server, (listener, endpoint)) = (Server::start(), listen());
+        let rule = Arc::new(Mutex::new(Box::new(|_: &mut String| None) as Rule));
+        let (shared, bucket) = (rule.clone(), server.endpoint.replace("http://", ""));
+        std::thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let (rule, bucket) = (shared.clone(), bucket.clone());
+                std::thread::spawn(move || serve(&client, &rule, &bucket));
+            }
+        });
+        Self { rule, options: at(&endpoint, &[]), _server: server }
+    }
+
+    fn set(&self, rule: impl FnMut(&mut String) -> Option<Answer> + Send + 'static) {
+        *self.rule.lock().unwrap() = Box::new(rule);
+    }
+
+    /// Runs the work again and again, and each time gives this answer to another one of the requests with these words.
+    fn spoil_each(&self, words: &'static str, answer: Answer, mut work: impl FnMut()) {
+        for victim in 1.. {
+            let seen = Arc::new(Mutex::new(0));
+            let count = seen.clone();
+            self.set(move |head| {
+                let mut count = count.lock().unwrap();
+                head.contains(words).then(|| *count += 1)?;
+                (*count == victim).then_some(answer)
+            });
+            work();
+            if *seen.lock().unwrap() < victim {
+                assert!(victim > 1, "no request has {words}");
+                return self.set(|_| None);
+            }
+        }
+    }
+}
+
+fn serve(mut client: &TcpStream, rule: &Mutex<Rule>, bucket: &str) -> std::io::Result<()> {
+    let (mut reader, mut head) = (BufReader::new(client), String::new());
+    while reader.read_line(&mut head)? > 2 {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut body = vec![0; length.unwrap_or(0)];
+    reader.read_exact(&mut body)?;
+    let own = if head.contains(" /notice ") { Some(NOTICE) } else { rule.lock().unwrap()(&mut head) };
+    if let Some((status, text)) = own {
+        let (length, text) = (text.len(), if head.starts_with("HEAD") { "" } else { text });
+        return write!(
+            client,
+            "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{text}"
+        );
+    }
+    let mut bucket = TcpStream::connect(bucket)?;
+    bucket.write_all(&[head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat())?;
+    std::io::copy(&mut bucket, &mut client).map(drop)
+}
+
+#[test]
+fn no_false_answer_passes_for_the_end_of_the_archive_or_for_a_lost_cursor() {
+    let gateway = Gateway::start();
+    let archive = Archive::create(URL, CLUSTER, gateway.options.clone()).unwrap();
+    base(10).write(&archive, &[]);
+    for times in [10..100, 100..150, 150..200, 200..210] {
+        ship(&archive, 1, all(times.clone()), &[put(times.start, "paid", "1")]);
+    }
+    for (words, answer) in [
+        ("GET ", NO_ROUTE),
+        ("GET ", REDIRECT),
+        ("list-type", ("200 OK", "<Error><Code>InternalError</Code></Error>")),
+        ("list-type", ("200 OK", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")),
+    ] {
+        gateway.spoil_each(words, answer, || match archive.newest() {
+            Ok(at) => assert_eq!(at, Timestamp(210), "{answer:?}"),
+            Err(error) => assert!(error.may_pass(), "{answer:?}: {error}"),
+        });
+        gateway.spoil_each(words, answer, || {
+            let refusal = archive.follow(Some(since(120)), FeedOptions::default()).err();
+            assert!(refusal.as_ref().is_none_or(Error::may_pass), "{answer:?}: {refusal:?}");
+        });
+    }
+}
+
+#[test]
+fn an_upload_that_never_reached_the_bucket_fails() {
+    let gateway = Gateway::start();
+    let archive = Archive::create(URL, CLUSTER, gateway.options.clone()).unwrap();
+    for (words, answer) in
+        [("PUT ", REDIRECT), ("PUT ", NOTICE), ("", REDIRECT), ("", NOTICE), ("/slices/", NOTICE)]
+    {
+        gateway.set(move |head| head.contains(words).then_some(answer));
+        let mut object = archive.slice_writer(node(1));
+        object.add(all(10..20), NEVER, []).unwrap();
+        assert!(archive.put(&mut object.finish().unwrap()).is_err(), "{words} {answer:?}");
+    }
+}
+
+#[test]
+fn a_bucket_that_answers_no_range_fails_the_probe() {
+    let (gateway, probe) = (Gateway::start(), Probe { nonce: 1, is_first: true, is_trial: false });
+    gateway.set(|head| head.contains("\nrange: bytes=1-").then_some(("200 OK", "the whole object")));
+    fails_with(probe.run(URL, CLUSTER, gateway.options.clone()), &["notes/probe"]);
+    gateway.set(|_| None);
+    fails_with(Archive::open(URL, gateway.options.clone()), &["no archive"]);
+    assert!(probe.run(URL, CLUSTER, gateway.options.clone()).unwrap());
+}

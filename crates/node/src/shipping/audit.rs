@@ -1,0 +1,73 @@
+//! Asks the archive, from time to time, whether it can restore what this node believes that it can.
+//!
+//! Objects can go after they were stored, as by a bucket's rule of expiry. The audit finds that out as a restore would,
+//! and has new bases written. It reports a failure until the archive can restore the present again.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tessera_archive::{Archive, Error};
+use tessera_model::{Span, Timestamp};
+
+use super::{Job, Link, ShippingError};
+
+/// An audit reads the heads of all nodes' objects, so the nodes take turns of about so many ticks.
+const TURN_TICKS: u32 = 10;
+/// It rests for at least so many times as long as it took.
+const REST_FACTOR: u32 = 50;
+const WAKE_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) fn keep(link: &Link) {
+    let (mut ended, mut took, mut asked) = (Instant::now(), Duration::ZERO, Timestamp(0));
+    while link.line.lock().inbox.is_some() {
+        thread::sleep(WAKE_EVERY);
+        let Some(archive) = link.archive.get() else { continue };
+        let turns = if link.is_failing(Job::Audit) { 1 } else { link.map.lock().members().count() as u32 };
+        let rest = (link.destination().tick * TURN_TICKS * turns).max(took * REST_FACTOR);
+        // While the archive is away, that failure says all.
+        let is_due =
+            if link.is_failing(Job::Slices) { has_mended_label(archive) } else { ended.elapsed() >= rest };
+        if is_due {
+            let (began, result) = (Instant::now(), audit(link, archive, &mut asked));
+            // A request that has hung says nothing of an audit's cost.
+            if !result.as_ref().is_err_and(Error::is_of_access) {
+                took = began.elapsed();
+            }
+            link.note(Job::Audit, result.map_err(ShippingError::Unrestorable));
+            ended = Instant::now();
+        }
+    }
+}
+
+fn has_mended_label(archive: &Archive) -> bool {
+    let has_mended = archive.mend_label().unwrap_or(false);
+    if has_mended {
+        tracing::error!("the bucket had lost its label ARCHIVE; see that no rule makes its objects expire");
+    }
+    has_mended
+}
+
+/// `asked` is the earliest start of the bases that it has last asked for.
+fn audit(link: &Link, archive: &Archive, asked: &mut Timestamp) -> Result<(), Error> {
+    let (mut claims, mut oldest_base) = (BTreeMap::<Timestamp, Vec<Span>>::new(), Timestamp::MAX);
+    for duty in link.duties().into_iter().flatten().filter(|duty| duty.ships) {
+        let both = link.known.lock().base(&duty).zip(duty.archived);
+        if let Some((base, archived)) = both.filter(|(base, archived)| base.times.end <= archived.end) {
+            oldest_base = oldest_base.min(base.times.start);
+            claims.entry(archived.end).or_default().push(duty.span);
+        }
+    }
+    let result = claims.iter().try_for_each(|(&at, spans)| archive.confirm(spans, at));
+    if let Err(Error::Gap(gap)) = &result
+        && oldest_base >= *asked
+    {
+        tracing::error!(%gap, "the archive has lost objects, so this node writes new bases");
+        // An object has slices of all that its node ships, so the first gap is seldom the only one.
+        for (&at, spans) in claims.iter().rev() {
+            spans.iter().for_each(|span| link.known.lock().ask_for(span, at));
+            *asked = at;
+        }
+    }
+    result
+}

@@ -1,0 +1,55 @@
+//! The time that a restore or an export takes if it is given none.
+
+use anyhow::Result;
+use tessera_archive::{Archive, Beyond, End};
+use tessera_model::{Span, Timestamp};
+
+use super::time;
+use crate::exit::Exit;
+use crate::output::note;
+
+/// Further spans are only counted.
+const SPANS_MAX: usize = 50;
+
+/// It gives up later writes only at the archive's ragged end, and says so.
+pub fn newest(archive: &Archive) -> Result<Timestamp> {
+    let End { at, is_closed, beyond } = archive.end()?;
+    let shown = time::show(at);
+    let refuse = |why: String, details: String| {
+        Err(Exit::Refused.because(format!("{why}, or give up all after {shown} with --at {at}{details}")))
+    };
+    match beyond {
+        Beyond::Gap(gap) => {
+            let why =
+                format!("{gap}, so the later ones cannot be restored; put the objects back below slices/");
+            return refuse(why, String::new());
+        }
+        Beyond::Writes(reaches) => {
+            let why = "the archive has later writes, but not for all keys, so no cut has them. Let the other ranges \
+                       ship theirs if they still can";
+            return refuse(why.into(), describe(&reaches));
+        }
+        Beyond::RaggedEnd => note(format_args!(
+            "some writes of the seconds after {shown} are left out, since not all ranges have shipped theirs"
+        )),
+        Beyond::Nothing => {}
+    }
+    if is_closed {
+        note(format_args!("the archive was closed by `tessera backup stop`, and ends at {shown}"));
+    } else {
+        note(format_args!("the archive was not closed, so it lacks whatever was confirmed after {shown}"));
+    }
+    Ok(at)
+}
+
+fn describe(reaches: &[(Span, Timestamp)]) -> String {
+    let mut words =
+        String::from(". `tessera export --prefix P --at TIME` can save the later rows. The writes end");
+    for (Span { start, end }, at) in reaches.iter().take(SPANS_MAX) {
+        words += &format!("\n  at {at} ({}) for the keys from {start:?} to {end:?}", time::show(*at));
+    }
+    if reaches.len() > SPANS_MAX {
+        words += &format!("\n  and no earlier for {} further spans", reaches.len() - SPANS_MAX);
+    }
+    words
+}

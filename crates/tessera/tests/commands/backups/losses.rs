@@ -1,0 +1,52 @@
+//! Archives that lose objects while their cluster writes to them.
+
+use std::fs;
+
+use super::place::{Place, files_under};
+use super::{assert_exports, back_up, health, start};
+use crate::harness::eventually;
+
+#[test]
+fn the_nodes_mend_a_bucket_whose_old_objects_have_expired() {
+    let place = Place::bucket();
+    let (dev, mut bank, _) = start("--nodes 3 --ranges 2", &place);
+    bank.close();
+    for kinds in [&["bases"][..], &["slices", "bases", "ARCHIVE"]] {
+        let before = back_up(&dev, &bank, "now");
+        let mut old = files_under(&place.path());
+        old.retain(|file| file.iter().any(|name| kinds.iter().any(|kind| name == *kind)));
+        old.iter().for_each(|file| drop(fs::remove_file(file)));
+        let rows = eventually("the archive can be read again", || {
+            Some(place.run("export")).filter(|ended| ended.code == Some(0))
+        });
+        assert_eq!(rows.stdout.lines().count(), bank.cut(before).len());
+    }
+    eventually("the alarm ends", || health(&dev)["failures"].as_object()?.is_empty().then_some(()));
+}
+
+#[test]
+fn backup_now_names_only_a_time_that_the_archive_has() {
+    let place = Place::folder();
+    let (dev, mut bank, _) = start("--nodes 3 --ranges 2", &place);
+    bank.close();
+    for kind in ["slices", "bases"] {
+        back_up(&dev, &bank, "now");
+        files_under(&place.path().join(kind)).iter().for_each(|file| drop(fs::remove_file(file)));
+        assert_exports(&place, &bank, [back_up(&dev, &bank, "now")]);
+    }
+    files_under(&place.path().join("bases")).iter().for_each(|file| fs::write(file, "x").unwrap());
+    dev.run("backup now").fails(4, "is damaged");
+    eventually("a node raises an alarm", || health(&dev).to_string().contains("is damaged").then_some(()));
+    assert!(dev.json("backup stop")["at"].is_null());
+}
+
+#[test]
+fn an_emptied_archive_is_begun_again_with_another_tick() {
+    let place = Place::folder();
+    let (dev, mut bank, _) = start("--nodes 3 --ranges 2", &place);
+    fs::rename(place.path(), place.path().with_extension("lost")).unwrap();
+    back_up(&dev, &bank, &format!("start --to {} --tick 330ms", place.url));
+    bank.wait_for_transfers(100);
+    bank.close();
+    assert_exports(&place, &bank, [back_up(&dev, &bank, "now")]);
+}

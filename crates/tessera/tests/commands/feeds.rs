@@ -13,7 +13,8 @@ use crate::harness::{Dev, Process, eventually, free_ports, tessera};
 
 /// Makes an archive that never grows, and returns the command that serves it.
 fn command(folder: &TempDir) -> String {
-    fs::write(folder.path().join("lines"), r#"{"key":"YQ==","value":""}"#).unwrap();
+    fs::write(folder.path().join("lines"), format!(r#"{{"key":"YQ==","value":"","version":"{:048}"}}"#, 0))
+        .unwrap();
     tessera(&format!("import {0}/lines --to file://{0}/archive", folder.path().display())).succeeds();
     format!("feed serve --from file://{}/archive", folder.path().display())
 }

@@ -25,7 +25,7 @@ pub fn status_of_failure(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
         Failure::IdExpired | Failure::IdAhead | Failure::NeedsUpgrade => Code::OutOfRange,
-        Failure::Aborted | Failure::Unreachable(_) => Code::Aborted,
+        Failure::Aborted | Failure::Unreachable(_) | Failure::TimeInDoubt => Code::Aborted,
         Failure::Stale => Code::FailedPrecondition,
         Failure::Overloaded | Failure::DiskFull(_) => Code::ResourceExhausted,
         Failure::NotServing | Failure::Unknown => Code::Unavailable,

@@ -112,6 +112,7 @@ fn a_code_promises_no_more_than_its_failure() {
         (Failure::IdAhead, Code::OutOfRange),
         (Failure::NeedsUpgrade, Code::OutOfRange),
         (Failure::Aborted, Code::Aborted),
+        (Failure::TimeInDoubt, Code::Aborted),
         (Failure::Unreachable(RangeId(1)), Code::Aborted),
         (Failure::Overloaded, Code::ResourceExhausted),
         (Failure::DiskFull("n1".into()), Code::ResourceExhausted),

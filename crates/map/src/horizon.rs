@@ -35,9 +35,10 @@ impl Map {
         request.time() < self.expired_before()
     }
 
-    /// A time that has passed, whatever a node's own clock says.
+    /// A time that has passed, whatever a node's own clock says. A horizon of zero shows none, since the retention
+    /// may reach back before 1970.
     pub fn vouched_time(&self) -> Timestamp {
-        self.horizon() + self.settings().retention
+        if self.horizon() == Timestamp(0) { Timestamp(0) } else { self.horizon() + self.settings().retention }
     }
 
     /// Where the horizon may go once it has been seen to stand for so long, if that is worth an epoch.

@@ -100,6 +100,7 @@ enum StoredFailure {
     Stale,
     IdAhead,
     NeedsUpgrade,
+    TimeInDoubt,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -90,8 +90,11 @@ impl Member {
         let Some(mut packet) = self.check_incarnations(packet) else { return };
 
         let context = &mut self.context;
-        if !context.has_piled_up(from) || !context.clock.is_checked() {
-            context.clock.sample(&context.map, from, packet.wall);
+        let (wall, was_piled_up) = (packet.wall, context.has_piled_up(from));
+        if was_piled_up {
+            context.clock.sample_if_lacking(&context.map, from, wall);
+        } else {
+            context.clock.sample(&context.map, from, wall);
         }
         if context.is_down(from) {
             self.replicas.on_return(from);
@@ -111,6 +114,10 @@ impl Member {
             self.park(packet);
         } else {
             self.read(*packet);
+        }
+        // It has brought the echo, and so is fresh.
+        if was_piled_up && !self.context.has_piled_up(from) {
+            self.context.clock.sample(&self.context.map, from, wall);
         }
         if stale {
             self.context.write_to(from);

@@ -11,6 +11,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_map::{Candidate, Change, Nodes, Range, Reason, Refusal, Standing, Vacancy, placement};
 use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
@@ -34,8 +35,8 @@ pub(super) struct Planner {
     requesting: (Epoch, Instant),
     /// When each lost member was first seen to be lost.
     lost_since: BTreeMap<NodeId, Instant>,
-    /// The map's horizon, and when this node first saw it.
-    horizon: Option<(Timestamp, Instant)>,
+    /// The map's horizon, and this node's uptime when it first saw it.
+    horizon: Option<(Timestamp, Duration)>,
     /// Since when each range has rested with learners that may not be tried.
     barred_since: BTreeMap<RangeId, Instant>,
     /// Since when every plan would have shrunk the system range.
@@ -240,8 +241,8 @@ impl Member {
     fn due_expiry(&mut self) -> Option<Change> {
         let (context, from) = (&self.context, self.context.map.horizon());
         self.planner.horizon.take_if(|(seen, _)| *seen != from);
-        let (_, since) = *self.planner.horizon.get_or_insert((from, context.now()));
-        let (wall, stood) = (context.clock.believed()?, context.now() - since);
+        let (_, since) = *self.planner.horizon.get_or_insert((from, context.clock.uptime()));
+        let (wall, stood) = (context.clock.confirmed()?, context.clock.uptime().saturating_sub(since));
         let to = context.map.next_horizon(wall, stood, context.timing.gossip / 2)?;
         Some(Change::Expire { from, to })
     }

@@ -1,20 +1,23 @@
-//! Wall clocks that jump, and what must hold of timestamps and of expiry whatever they do.
+//! Clocks that jump or stand still, and what must hold of timestamps, deadlines and expiry whatever they do.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessera_map::{Map, Settings};
-use tessera_model::Timestamp;
+use tessera_model::{Answer, Now, Reply, Request, Test, Timestamp, Verdict};
 
 use super::World;
 use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
 use crate::id::MachineId;
+use crate::machine::Process;
 use crate::plan::Fault;
 use crate::time::{WALL_ORIGIN, ms, us};
 
 /// A node believes its own clock if that is two seconds from the others', and votes add a little.
 const LEAD_MAX: Duration = ms(2001);
+/// How long after its deadline a replica still votes for an attempt.
+const GRACE: Duration = ms(100);
 
 #[derive(Default)]
 pub struct Clocks {
@@ -54,6 +57,47 @@ impl World {
         }
     }
 
+    pub fn upset_clock_source(&mut self, fault: Fault, victim: MachineId) -> Option<()> {
+        let id = if self.plan.one_wild_clock { MachineId(1) } else { victim };
+        self.machines[id].process.as_ref()?;
+        if fault == Fault::Suspension {
+            let (until, stops_wall) = (self.lasting(), self.rng.bool());
+            self.suspend(id, until, stops_wall);
+        } else {
+            let jump = self.rng.spread(ms(2500)..=ms(72 * 3_600_000));
+            self.jump_clock_source(id, jump);
+        }
+        Some(())
+    }
+
+    pub fn suspend(&mut self, id: MachineId, until: Duration, stops_wall: bool) {
+        note!(self, id, Fault, "is suspended until {until:.3?}, with its wall clock: {stops_wall}");
+        let now = self.now;
+        self.machines[id].paused_until = until;
+        self.process(id).suspended.get_or_insert((now, stops_wall));
+    }
+
+    pub fn jump_clock_source(&mut self, id: MachineId, jump: Duration) {
+        note!(self, id, Fault, "monotonic clock jumps by {jump:.3?}");
+        self.set_clock(id, self.machines[id].jump + jump.as_nanos() as i64);
+        let (now, process) = (self.now, self.process(id));
+        (process.jumped, process.turn_at) = (process.jumped + jump, now);
+    }
+
+    /// What a process reads as its turn begins. That ends a suspension.
+    pub fn read_clocks(&mut self, id: MachineId) -> Now {
+        if let Some((since, stops_wall)) = self.process(id).suspended.take() {
+            let length = self.now - since;
+            self.process(id).started += length;
+            if stops_wall {
+                self.set_clock(id, self.machines[id].jump - length.as_nanos() as i64);
+            }
+        }
+        let &mut Process { started, jumped, .. } = self.process(id);
+        let now = self.machines[id].clocks(self.now, started);
+        Now { monotonic: now.monotonic + jumped, ..now }
+    }
+
     pub fn set_clock(&mut self, id: MachineId, ahead_nanos: i64) {
         note!(self, id, Fault, "clock is now off by {:+.3} s", ahead_nanos as f64 / 1e9);
         self.machines[id].jump = ahead_nanos;
@@ -83,6 +127,29 @@ impl World {
                 format!("{id} writes at {at:?}, and only {wild:?} have jumped"),
             ));
         }
+        Ok(())
+    }
+
+    /// A call that was sent after a deadline, by the true time, commits nothing. That needs all clocks but one to be right.
+    pub fn watch_deadlines(&mut self, id: MachineId, index: usize, reply: &Reply) -> Checked {
+        let (call, wild) = (&self.clients.history.calls[index], &self.monitor.clocks.wild);
+        let (Request::Transact(transaction), Ok(Answer::Ran { outcome, .. })) = (&call.request, reply) else {
+            return Ok(());
+        };
+        let sound = self.machines.iter().filter(|machine| !wild.contains(&machine.id));
+        let lag = sound.map(|machine| machine.skew + machine.jump).fold(0, Ord::min).unsigned_abs();
+        let sent = WALL_ORIGIN + call.start - Duration::from_nanos(lag) - GRACE;
+        let is_past = |test: &Test| matches!(*test, Test::Before(unix_ms) if (1..=sent.0 / 1_000_000).contains(&unix_ms));
+        if wild.len() > 1 || !transaction.guards.iter().any(|guard| is_past(&guard.test)) {
+            return Ok(());
+        }
+        if outcome.verdict == Verdict::Committed {
+            return Err(Breach::new(
+                "late commit",
+                format!("{id} commits #{index}, sent after its deadline"),
+            ));
+        }
+        self.count("watched", "late-calls", 1);
         Ok(())
     }
 

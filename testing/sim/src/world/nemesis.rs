@@ -113,6 +113,7 @@ impl World {
                 machine.crammed_until = if full { until } else { machine.crammed_until };
             }
             Fault::ClockJump | Fault::ZoneClockJump | Fault::AllClocksJump => self.jump_clocks(fault, victim),
+            Fault::Suspension | Fault::ClockSourceJump => self.upset_clock_source(fault, victim)?,
             Fault::Crash => self.bounce_or_restart(victim),
             Fault::CrashMany | Fault::CrashAll => {
                 for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {

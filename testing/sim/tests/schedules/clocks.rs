@@ -140,6 +140,32 @@ fn the_horizon_and_the_timestamps_return_to_the_clocks_once_those_are_right() {
     cluster.finish();
 }
 
+/// The monitor fails any write whose timestamp is ahead. Machine 8 plans, and 5 holds nothing.
+#[test]
+fn a_jump_of_one_machines_clock_source_moves_neither_the_horizon_nor_a_timestamp() {
+    for (machine, jump) in [(8, ms(3 * 86_400_000)), (9, ms(3_600_000)), (1, ms(2500)), (5, ms(3_600_000))] {
+        let mut cluster = zoned(&[&[1, 2, 3]]);
+        let (payment, horizon) = (pay(&mut cluster, machine, &["k0"]), cluster.map().horizon());
+        cluster.run_for(ms(3000));
+        cluster.jump_clock_source(machine, jump);
+        keep_busy(&mut cluster, machine, "k0b", ms(3000));
+        assert_eq!(cluster.map().horizon(), horizon);
+        assert_eq!(recorded(ask(&mut cluster, 2, &payment)), Verdict::Committed);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_jump_of_every_clock_source_expires_nothing() {
+    let mut cluster = zoned(&[&[1, 2, 3]]);
+    let payment = pay(&mut cluster, 1, &["k0"]);
+    cluster.run_for(ms(3000));
+    (1..=OPERATOR).for_each(|machine| cluster.jump_clock_source(machine, ms(3 * 86_400_000)));
+    keep_busy(&mut cluster, 1, "k0b", ms(5000));
+    assert_eq!(recorded(ask(&mut cluster, 2, &payment)), Verdict::Committed);
+    cluster.finish();
+}
+
 /// An append to `k0`, from a client whose clock is ahead.
 fn payment_from(cluster: &mut Script, ahead_ms: i64, word: &str) -> (RequestId, Request) {
     let uuid = u128::from_be_bytes(cluster.fresh_uuid().0) + ((ahead_ms as u128) << 80);

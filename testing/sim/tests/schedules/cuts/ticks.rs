@@ -16,6 +16,18 @@ fn jump_and_return(cluster: &mut Script, ahead_ms: i64) {
     }
 }
 
+/// The same with a small jump, of which timestamps are still two seconds ahead. They give back an eighth of the time that passes.
+fn lead_by_two_seconds(cluster: &mut Script) {
+    for (ahead, length) in [(2500, TICK * 45), (0, ms(4000))] {
+        (1..=OPERATOR).for_each(|machine| cluster.set_clock(machine, ahead));
+        cluster.run_for(length);
+        cluster.commit(7, &["k0"]);
+    }
+    assert!(
+        (cluster.true_time() + ms(1900)..cluster.true_time() + ms(2100)).contains(&cluster.latest_answered())
+    );
+}
+
 /// Returns the timestamp of a new write. It asks for no cut, since that would fence the idle range.
 fn write(cluster: &mut Script) -> Timestamp {
     cluster.commit(7, &["k0"]);
@@ -95,7 +107,7 @@ fn a_holder_whose_clock_is_a_little_fast_fences_no_time_that_is_yet_to_come() {
 #[test]
 fn a_cut_that_is_a_little_ahead_of_the_clocks_does_not_wait_for_them() {
     let mut cluster = backed_up(plan(APART));
-    jump_and_return(&mut cluster, 2000);
+    lead_by_two_seconds(&mut cluster);
     let question = cluster.ask_now(7);
     let cut = cluster.await_now(question).unwrap();
     cluster.run_until(|cluster| Some(cut) <= cluster.archived_until());
@@ -108,7 +120,7 @@ fn a_cut_that_is_a_little_ahead_of_the_clocks_does_not_wait_for_them() {
 fn ticks_that_are_a_little_behind_an_attempt_do_not_keep_it_from_being_forgotten() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     cluster.start_backup(OPERATOR, ms(50));
-    jump_and_return(&mut cluster, 2000);
+    lead_by_two_seconds(&mut cluster);
     let written = cluster.latest_answered();
     assert!(cluster.report(1).records > 0);
     cluster.run_until(|cluster| cluster.report(1).records == 0);

@@ -3,10 +3,11 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
-use tessera_archive::{Archive, Options, Origin, PartEnd, cells_of};
-use tessera_model::{Cell, ClusterId, Epoch, Key, NodeId, Row, Span, Timestamp, Uuid, Value};
+use tessera_archive::{Archive, Joiner, Options, Origin, PartEnd, Region, Write, cells_of};
+use tessera_model::{Cell, ClusterId, Epoch, Key, NodeId, Row, Span, Timestamp, Uuid, Value, Version};
 
 use super::*;
 use crate::harness::eventually;
@@ -69,37 +70,46 @@ fn shows(command: &Process, words: &str) {
 #[test]
 fn a_restore_plans_anew_when_the_archives_cluster_has_joined_its_objects() {
     let place = Place::bucket();
-    let dev = Dev::start_with("--nodes 3 --ranges 1", &place.variables());
-    dev.run(&format!("backup start --to {} --tick 10ms", place.url)).succeeds();
-    // The archive keeps the short period of its first tick.
-    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
-    let plans = || files_under(&place.path().join("notes/plan"));
-    let periods = || fs::read_dir(place.path().join("slices")).unwrap().count();
-    // On a slow machine the writes may have been joined before the plan is made. Then it takes another.
-    let (mut founders, _mute, mut command) = eventually("a planned object is gone", || {
-        let ((mut founders, mute), earlier) = (with_one_that_hangs(&place), plans());
-        for line in ["put a 1", "backup now", "put b 2", "backup now", "put c 3", "backup now"] {
-            dev.run(line).succeeds();
-        }
-        let command = founders.begin_restore(&place, "--timeout 2m");
-        shows(&command, "waiting for m2\n");
-        founders.kill(2);
-        let plan = plans().into_iter().find(|plan| !earlier.contains(plan)).unwrap();
-        let (plan, last_period) =
-            (String::from_utf8_lossy(&fs::read(plan).unwrap()).into_owned(), periods() + 4);
-        let is_gone = eventually("the plan's period has been joined", || {
-            let kept = files_under(&place.path().join("slices"));
-            let count = |file: &PathBuf| plan.matches(file.file_name().unwrap().to_str().unwrap()).count();
-            let is_gone = kept.iter().map(count).sum::<usize>() < plan.matches("slices/").count();
-            (is_gone || periods() > last_period).then_some(is_gone)
-        });
-        is_gone.then_some((founders, mute, command))
-    });
-    let outdated = plans().len();
+    let options = Options { period: Duration::from_nanos(100), ..Options::new(|_| true) };
+    let archive =
+        Archive::create(&format!("file://{}", place.path().display()), ClusterId(1), options).unwrap();
+    let origin = Origin { writer: NodeId(1), epoch: Epoch(1), map_hash: 0 };
+    for cells in cells_of(&Span::data()) {
+        let part = archive.part_writer(origin, cells.start, Timestamp(10));
+        let end =
+            PartEnd { cell: cells.end, to: Timestamp(10), resumed: Timestamp(0), horizon: Timestamp(0) };
+        archive.put(&mut part.finish(end).unwrap()).unwrap();
+    }
+    // The test ships and joins as a node does, so that it decides when.
+    let mut joiner = Joiner::default();
+    let mut ship = |from, to, key: &str| {
+        let version = Version { at: Timestamp(from), ..Version::default() };
+        let write = Write { version, cell: Cell::Value(Key::new(key)), value: Some(Value::new(key)) };
+        let region = Region { span: Span::data(), times: Timestamp(from)..Timestamp(to) };
+        let mut object = archive.slice_writer(origin);
+        object.add(region, Timestamp(0), [write]).unwrap();
+        let mut object = object.finish().unwrap();
+        archive.put(&mut object).unwrap();
+        joiner.add(&archive, object.receipt()).unwrap();
+        place.path().join(object.name())
+    };
+    let planned = [ship(10, 40, "a"), ship(40, 70, "b"), ship(70, 100, "c")];
+    let (mut founders, _mute) = with_one_that_hangs(&place);
+    let mut command = founders.begin_restore(&place, "--timeout 2m");
+    shows(&command, "waiting for m2\n");
+    founders.kill(2);
+    ship(100, 110, "later");
+    ship(110, 120, "later");
+    assert!(!planned.iter().any(|object| object.exists()));
+
+    let plans = || files_under(&place.path().join("notes/plan")).len();
+    let outdated = plans();
     founders.start_again(2, &place.variables());
     command.wait().succeeds();
-    assert!(plans().len() > outdated);
-    assert_same(&rows_of(&founders.address(2)), &rows_of(&dev.address()), 0);
+    assert!(plans() > outdated);
+    let rows = rows_of(&founders.address(2));
+    assert_eq!(rows.len(), 3);
+    assert_same(&rows, &place.export(100), 0);
 }
 
 #[test]

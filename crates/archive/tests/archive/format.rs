@@ -1,6 +1,7 @@
 //! `format-1.txt` is a whole archive: on each line a name, and its bytes. Every later build must read it, so it never changes.
 
 use std::fs;
+use std::path::Path;
 
 use tessera_archive::*;
 use tessera_model::{Span, Timestamp, Version};
@@ -9,6 +10,8 @@ use crate::rules::outcome;
 use crate::support::*;
 
 const SAMPLE: &str = include_str!("format-1.txt");
+/// What cluster version 9 adds to it.
+const CLOSED: &str = include_str!("closed-v9.txt");
 
 fn long() -> Write {
     put(15, "c", &"long ".repeat(40))
@@ -34,14 +37,32 @@ fn this_build_writes_the_sample() {
     assert!(written == SAMPLE, "it wrote\n{written}");
 }
 
-#[test]
-fn this_build_reads_the_sample() {
-    let folder = folder();
-    for (name, bytes) in SAMPLE.lines().map(|line| line.split_once(' ').unwrap()) {
-        let path = folder.path().join(name);
+fn unpack(sample: &str, folder: &Path) {
+    for (name, bytes) in sample.lines().map(|line| line.split_once(' ').unwrap()) {
+        let path = folder.join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, hex::decode(bytes).unwrap()).unwrap();
     }
+}
+
+#[test]
+fn the_note_that_closes_an_archive_is_read_and_written_as_it_was() {
+    let folder = folder();
+    unpack(SAMPLE, folder.path());
+    let archive = Archive::open(&url(folder.path()), options()).unwrap();
+    assert!(!archive.end().unwrap().is_closed);
+    unpack(CLOSED, folder.path());
+    assert!(archive.end().unwrap().is_closed);
+    // It would store a second object if it wrote another, and fail if it read this one otherwise.
+    let before = files(folder.path());
+    archive.put_note(NoteKind::Closed, 20, &[]).unwrap();
+    assert_eq!(files(folder.path()), before);
+}
+
+#[test]
+fn this_build_reads_the_sample() {
+    let folder = folder();
+    unpack(SAMPLE, folder.path());
     let archive = Archive::open(&url(folder.path()), options()).unwrap();
     let outcomes = [1, 2].map(|id| Write { version: Version::default(), ..outcome(0, id) });
     let expected: Vec<_> = [put(6, "b", ""), long()].iter().chain(&outcomes).map(row).collect();

@@ -2,6 +2,7 @@
 
 mod bank;
 mod losses;
+mod old_archives;
 mod parking;
 pub mod place;
 mod refusals;

@@ -1,0 +1,68 @@
+//! An archive and cursors that a release of cluster version 8 wrote, by `scripts/upgrade/write_archive.py`.
+
+use std::fs;
+
+use serde_json::Value;
+use tessera_client::feed::{Feed, Options};
+
+use super::assert_same;
+use super::bank::rows_of;
+use super::place::{Place, decoded, lines_of, time};
+use crate::feeds::serve;
+use crate::folders::shell;
+use crate::harness::Dev;
+
+/// The archive, the export and the feed that the release printed, and their time.
+fn unpack() -> (Place, String, Vec<Value>, u64) {
+    let place = Place::folder();
+    let packed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/formats/samples/archive-v8.tar.gz");
+    shell(&format!("tar -xzf '{packed}' -C {}", place.path().parent().unwrap().display()));
+    let [export, feed] = ["export.jsonl", "feed.jsonl"]
+        .map(|name| fs::read_to_string(place.path().with_file_name(name)).unwrap());
+    let feed = lines_of(&feed);
+    let at = time(&feed.last().unwrap()["resolved"]);
+    (place, export, feed, at)
+}
+
+fn transactions(lines: &[Value]) -> Vec<&Value> {
+    lines.iter().filter(|line| line["resolved"].is_null()).collect()
+}
+
+#[test]
+fn the_archive_of_version_8_is_restored_with_its_rows_and_outcomes() {
+    let (place, export, feed, at) = unpack();
+    assert!(place.window().contains(&at));
+    assert_eq!(place.run("export").succeeds(), export.trim());
+
+    let dev = Dev::start(&format!("--nodes 3 --restore {}", place.url));
+    assert_same(&rows_of(&dev.address()), &place.export(at), at);
+    let all = transactions(&feed);
+    let id = |line: &Value| {
+        format!("{} {}", decoded(&line["id"]["home_key"]), line["id"]["uuid"].as_str().unwrap())
+    };
+    assert!(dev.run(&format!("outcome {}", id(all[0]))).succeeds().contains("committed"));
+    assert!(dev.run(&format!("outcome {}", id(all[all.len() - 1]))).stdout.contains("guard"));
+}
+
+#[tokio::test]
+async fn each_cursor_of_version_8_goes_on_where_it_was() {
+    let (place, _, feed, at) = unpack();
+    let (_server, address) = serve(&format!("feed serve --from {}", place.url));
+    let cursor = |line: &Value| line["cursor"].as_str().unwrap().to_owned();
+    let some = feed.iter().enumerate().filter(|(index, line)| index % 40 == 0 || !line["resolved"].is_null());
+    for (index, line) in some {
+        let rest = transactions(&feed[index + 1..]);
+        let printed = lines_of(&place.run(&format!("feed --after {} --until {at}", cursor(line))).succeeds());
+        assert_eq!(transactions(&printed), rest);
+
+        let mut consumer =
+            Feed::new([&address], Options { after: cursor(line), ..Options::default() }).unwrap();
+        let (mut given, mut resolved) = (Vec::new(), 0);
+        while resolved < at {
+            let batch = consumer.next().await.unwrap();
+            resolved = batch.resolved_unix_ns;
+            given.extend(batch.transactions.into_iter().map(|transaction| transaction.cursor));
+        }
+        assert_eq!(given, Vec::from_iter(rest.into_iter().map(cursor)));
+    }
+}

@@ -179,6 +179,26 @@ impl Cluster {
         }
     }
 
+    /// Goes on to the newest map that any member has, since the first to answer may be cut off.
+    /// Returns whether a majority of the system range's replicas have answered, so that none has a newer one.
+    pub async fn catch_up(&mut self) -> bool {
+        loop {
+            let request = pb::StatusRequest { known_epoch: self.map.epoch().0, wait_ms: 0 };
+            let answers = self.survey(|_| true, async |admin| admin.status(request).await).await;
+            let maps =
+                answers.iter().filter_map(|(&node, answer)| Some((node, decode_map(&answer.map).ok()?)));
+            let newer = maps.filter(|(_, map)| map.epoch() > self.map.epoch() && self.may_lead_to(map));
+            let Some((node, map)) = newer.max_by_key(|(_, map)| map.epoch()) else {
+                return self.map.ranges().filter(|range| range.is_system()).all(|range| {
+                    let replicas = range.replicas();
+                    2 * replicas.iter().filter(|node| answers.contains_key(node)).count() > replicas.len()
+                });
+            };
+            let member = self.map.member(node).expect("it was asked");
+            (self.address, self.map) = (member.profile.client_address.to_string(), map);
+        }
+    }
+
     /// Returns with a map that has the change. If the answer is lost, the change is not sent again,
     /// since a refusal would then not mean that nothing changed: the map is watched until `made` holds.
     pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {

@@ -6,7 +6,7 @@ use tonic::Code;
 
 use super::place::{Place, SECRET};
 use crate::access::connect;
-use crate::harness::{Dev, Process, eventually, strings};
+use crate::harness::{Dev, Process, eventually, strings, tessera};
 
 #[tokio::test]
 async fn only_an_administrator_sets_an_archive_and_only_one_that_the_nodes_accept() {
@@ -85,4 +85,23 @@ fn an_archive_needs_cluster_version_8() {
         "version 8",
     );
     assert!(!place.path().exists());
+}
+
+#[test]
+fn a_node_that_has_missed_the_start_of_a_backup_cannot_say_that_there_is_none() {
+    let (place, dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 1"));
+    dev.signal("n1", rustix::process::Signal::KILL);
+    dev.wait_for_end("n1");
+    let at_n2 = |line: &str| tessera(&format!("{line} --addr {}", dev.text("n2", "addr")));
+    at_n2(&format!("backup start --to {} --without n1", place.url)).succeeds();
+    let signal_others = |signal| ["n2", "n3"].map(|name| dev.signal(name, signal));
+    signal_others(rustix::process::Signal::STOP);
+    let _n1 = dev.start_again("n1");
+    eventually("n1 answers", || (dev.run("settings").code == Some(0)).then_some(()));
+    let stopped = dev.run("backup stop");
+    signal_others(rustix::process::Signal::CONT);
+    stopped.fails(3, "too few to tell");
+    let stopped =
+        eventually("the others answer", || Some(dev.run("backup stop")).filter(|it| it.code == Some(0)));
+    assert!(stopped.stdout.contains("Nothing more is written"), "{stopped:?}");
 }

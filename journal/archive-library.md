@@ -85,6 +85,6 @@ Writing through an open handle of the folder would need no check, but the librar
 - Nothing ran against a distant bucket or over a finished TLS handshake. At 20 ms a request, 64 at once read 3,200 heads a second. A follower needs 1,200 requests a second,
   but an hour of short slices would cost a cut 11 minutes. So nodes join theirs a period or two behind.
 - `windows`, `verify` and `prune` read every head, and the last two cannot resume. A cut holds the heads of all parts, and `plan` all pieces that it names, at some hundreds of bytes each.
-- The feed cannot tell late slices from lost ones. `windows` can, once later ones exist.
+- The feed tells lost slices from late ones only [once later ones exist](bug-the-feed-waits-for-ever-at-a-gap.md).
 - A cluster of one node never prunes across a gap. Notes, and what a killed upload leaves, are never deleted.
 - If `ARCHIVE` is lost, `create` with the same cluster and period writes the same bytes again. `backup start` does that.

@@ -42,6 +42,8 @@ pub struct Options {
     pub period: Duration,
     /// For how long a failed request is repeated.
     pub retry_for: Duration,
+    /// A read of a folder fails after this time. That is for those whose callers have somewhere else to go.
+    pub folder_patience: Duration,
 }
 
 impl Options {
@@ -60,6 +62,7 @@ impl Options {
             block_bytes: 64 << 10,
             period: Duration::from_secs(300),
             retry_for: Duration::from_secs(10),
+            folder_patience: Duration::MAX,
         }
     }
 }

@@ -10,6 +10,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -39,6 +40,8 @@ pub struct Bucket {
     url: Url,
     secrets: Vec<String>,
     reads: Semaphore,
+    /// For a read. Requests to S3 have limits of their own.
+    patience: Duration,
     pub read_bytes: AtomicU64,
 }
 
@@ -118,6 +121,7 @@ impl Bucket {
     /// Makes no request.
     pub fn open(url: &str, options: &Options, creates: bool) -> Result<Self> {
         let location: Location = url.parse()?;
+        let patience = if location.is_folder() { options.folder_patience } else { Duration::MAX };
         let (store, secrets): (Box<dyn ObjectStore>, _) = if location.is_folder() {
             (Box::new(folder(&location.url, creates)?), Vec::new())
         } else {
@@ -126,7 +130,8 @@ impl Bucket {
                 builder.build().map_err(|error| Error::Settings(without_secrets(&error, &secrets)))?;
             (Box::new(PrefixStore::new(store, location.path)), secrets)
         };
-        Ok(Self { store, url: location.url, secrets, reads: Semaphore::new(READS_MAX), read_bytes: 0.into() })
+        let reads = Semaphore::new(READS_MAX);
+        Ok(Self { store, url: location.url, secrets, reads, patience, read_bytes: 0.into() })
     }
 
     pub fn is_folder(&self) -> bool {
@@ -156,6 +161,12 @@ impl Bucket {
             PermissionDenied { .. } | Unauthenticated { .. } => Error::Refused { object, cause },
             _ => Error::Unreachable { object, cause },
         }
+    }
+
+    /// A read from a dead mount may never return.
+    async fn in_time<T>(&self, name: &str, read: impl Future<Output = T>) -> Result<T> {
+        let late = |_| Error::Unreachable { object: self.url_of(name), cause: "the folder hangs".into() };
+        tokio::time::timeout(self.patience, read).await.map_err(late)
     }
 
     /// The objects in a folder whose own names sort after `after`, in order.
@@ -196,7 +207,7 @@ impl Bucket {
             object: self.url_of(folder),
             cause: error.to_string(),
         };
-        let entries = entries.await.map_err(unreachable)?;
+        let entries = self.in_time(folder, entries).await?.map_err(unreachable)?;
         // A folder that is not mounted looks empty.
         if self.has(LABEL).await? { Ok(entries) } else { Err(self.no_archive()) }
     }
@@ -212,7 +223,7 @@ impl Bucket {
                 found => Ok(found?.size),
             }
         };
-        size.await.map_err(|error| self.failed(name, error))
+        self.in_time(name, size).await?.map_err(|error| self.failed(name, error))
     }
 
     pub async fn has(&self, name: &str) -> Result<bool> {
@@ -224,12 +235,16 @@ impl Bucket {
 
     pub async fn get(&self, name: &str) -> Result<Bytes> {
         let bytes = async { self.store.get(&name.into()).await?.bytes().await };
-        bytes.await.map_err(|error| self.failed(name, error))
+        self.in_time(name, bytes).await?.map_err(|error| self.failed(name, error))
     }
 
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let (_turn, length) = (self.reads.acquire().await, range.end - range.start);
-        let bytes = self.fetch(name, range).await.map_err(|error| self.failed(name, error))?;
+        let length = range.end - range.start;
+        let bytes = async {
+            let _turn = self.reads.acquire().await;
+            self.fetch(name, range).await
+        };
+        let bytes = self.in_time(name, bytes).await?.map_err(|error| self.failed(name, error))?;
         self.read_bytes.fetch_add(length, Ordering::Relaxed);
         if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is cut short")) }
     }

@@ -1,5 +1,7 @@
 //! What can go wrong. Each error names its object, and says what to do.
 
+use std::collections::HashSet;
+
 use tessera_model::{Cell, ClusterId, Timestamp};
 
 use crate::{Gap, Region};
@@ -46,6 +48,9 @@ pub enum Error {
     BasesDiffer { older: String, newer: String, cell: Box<Cell> },
     #[error("{0}; choose a time that the archive can restore, or take a new base")]
     Gap(Box<Gap>),
+    /// A feed goes on past it only once the mark is acknowledged.
+    #[error("{gap}")]
+    Interrupted { gap: Box<Gap>, mark: Timestamp },
     #[error("the archive was pruned up to {before}, and no longer has {at}; begin again from a later cut")]
     Pruned { at: Timestamp, before: Timestamp },
     #[error("a temporary file failed ({0}); make room in the folder for temporary files, or choose another")]
@@ -75,6 +80,18 @@ impl Error {
 impl From<Gap> for Error {
     fn from(gap: Gap) -> Self {
         Self::Gap(Box::new(gap))
+    }
+}
+
+/// Repeats the work for as long as it fails for lack of yet another object. Nodes join objects and a prune deletes them,
+/// so any may go between its listing and its read.
+pub fn despite_deletions<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut gone = HashSet::new();
+    loop {
+        match work() {
+            Err(Error::Missing { object }) if gone.insert(object.clone()) => {}
+            result => return result,
+        }
     }
 }
 

@@ -34,7 +34,7 @@ mod verify;
 mod write;
 
 pub use archive::{Archive, Options};
-pub use error::{Error, Result};
+pub use error::{Error, Result, despite_deletions};
 pub use format::block::{Write, WriteView};
 pub use format::head::Origin;
 pub use import::Import;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Key, RequestId, Span, Timestamp, Uuid};
 
@@ -142,6 +142,12 @@ impl Coverage {
             Some(Gap::of(span, times, mark.copied()))
         });
         gaps.min_by_key(|gap| gap.region.times.start)
+    }
+
+    /// The earliest of the region's times at which all its keys are covered.
+    pub fn first_whole(&self, region: &Region) -> Option<Timestamp> {
+        let gaps = self.breaks(region).into_iter().filter(|gap| gap.kind == GapKind::NoSlices);
+        RangeSet::from_iter(gaps.map(|gap| gap.region.times)).gaps(&region.times).next().map(|it| it.start)
     }
 
     /// Wherever the region is not covered, or a mark changes in it.

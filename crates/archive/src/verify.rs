@@ -2,6 +2,7 @@
 //!
 //! Only the last shows a wrong row in a replica, or a write that never reached a log.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -10,13 +11,16 @@ use std::sync::Arc;
 use rangemap::RangeMap;
 use tessera_model::{Cell, NodeId, Timestamp};
 
-use crate::error::{OnProblem, require};
-use crate::format::head::{Part, Stored};
+use crate::error::{OnProblem, despite_deletions, require};
+use crate::format::head::{Part, Slice, Stored};
 use crate::read::overlay::Basis;
 use crate::read::section::ahead;
 use crate::read::sort::Sorted;
 use crate::region::{Coverage, divide};
 use crate::{Archive, Error, NoteKind, Result, Windows, Write};
+
+/// A gap that is being filled is another at each look.
+const LOOKS_MAX: usize = 5;
 
 #[derive(Debug)]
 pub struct Verified {
@@ -72,7 +76,31 @@ impl Archive {
     }
 
     /// The same, but of what lies behind the checkpoint it reads only the heads.
-    pub fn verify_from(&self, start: Checkpoint, mut progress: impl FnMut(Checkpoint)) -> Result<Verified> {
+    ///
+    /// An archive that is being written or pruned changes between its listings. So what a look finds absent is a problem
+    /// only if the next look misses it too.
+    pub fn verify_from(
+        &self,
+        mut start: Checkpoint,
+        mut progress: impl FnMut(Checkpoint),
+    ) -> Result<Verified> {
+        let (mut absent, mut looks) = (HashSet::new(), 0);
+        loop {
+            let verified = self.look(start, |reached| {
+                start = reached;
+                progress(reached);
+            })?;
+            looks += 1;
+            let absences =
+                verified.problems.iter().filter(|it| matches!(it, Error::Missing { .. } | Error::Gap(_)));
+            let before = std::mem::replace(&mut absent, absences.map(Error::to_string).collect());
+            if absent.is_subset(&before) || looks == LOOKS_MAX {
+                return Ok(verified);
+            }
+        }
+    }
+
+    fn look(&self, start: Checkpoint, mut progress: impl FnMut(Checkpoint)) -> Result<Verified> {
         let (mut problems, is_sound, mut reached) = (Vec::new(), std::cell::Cell::new(true), start);
         let mut reach = |pass: fn(&mut Checkpoint) -> &mut Timestamp, time| {
             if is_sound.get() && time > *pass(&mut reached) {
@@ -99,9 +127,24 @@ impl Archive {
             reach(|it| &mut it.parts, part.from);
         })?;
         parts.append(&mut rest);
+        // A period is listed again whenever one of its objects has gone, and only what is new in it is then read.
+        let mut sound = (Timestamp(0), HashSet::new());
         let coverage = self.survey(Timestamp(0), on_problem, |period, slices, on_problem| {
             reach(|it| &mut it.periods, period);
-            if period < start.periods { Ok(()) } else { self.keep_sound(slices, on_problem, |_| ()) }
+            if period < start.periods {
+                return Ok(());
+            }
+            if sound.0 != period {
+                sound = (period, HashSet::new());
+            }
+            let name = |slice: &Arc<Stored<Slice>>| {
+                (slice.object.name.clone(), slice.section.start..slice.section.end)
+            };
+            let mut new = slices.extract_if(.., |slice| !sound.1.contains(&name(slice))).collect();
+            let checked = self.keep_sound(&mut new, on_problem, |_| ());
+            sound.1.extend(new.iter().map(name));
+            slices.append(&mut new);
+            checked
         })?;
         self.derive(&parts, &coverage, start.compared, on_problem, |time| {
             reach(|it| &mut it.compared, time)
@@ -111,7 +154,7 @@ impl Archive {
         if problems.is_empty() && windows.restorable.is_empty() {
             problems.extend(windows.end.clone().map(Error::from));
         }
-        let mut seen = std::collections::HashSet::new();
+        let mut seen = HashSet::new();
         problems.retain(|problem| seen.insert(problem.to_string()));
         Ok(Verified { windows, problems })
     }
@@ -174,7 +217,7 @@ impl Archive {
             let mut round = rounds.remove(0);
             round.sort_by(|a, b| a.0.cells.start.cmp(&b.0.cells.start));
             let (bases, newer): (Vec<_>, Vec<_>) = round.into_iter().unzip();
-            let compared = self.overlay(&bases).and_then(|mut overlay| {
+            let compared = despite_deletions(|| self.overlay(&bases)).and_then(|mut overlay| {
                 let pairs = self.progress().count("comparing part", bases.iter().zip(newer));
                 pairs
                     .map(|(older, newer)| self.compare(older, newer, &mut overlay))

@@ -42,7 +42,7 @@ const CALLS_PER_HOLDER_MAX: usize = 64;
 const CONNECTIONS_BYTES_MAX: usize = 256 << 20;
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 
-/// Serves until `stop` is cancelled. Feeds go on past resumptions with marks up to `acknowledged`.
+/// Serves until `stop` is cancelled. Feeds go on past gaps with marks up to `acknowledged`.
 pub async fn serve(
     archive: Archive,
     acknowledged: Timestamp,

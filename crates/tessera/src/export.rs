@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use tessera_archive::Error;
+use tessera_archive::despite_deletions;
 use tessera_model::{Key, Row, Span, Timestamp, Version};
 
 use crate::backup::{Source, newest, time, to_stdout};
@@ -44,11 +44,7 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
     let work = source.read(move |archive, counts| {
         let at = at.map_or_else(|| newest(archive), Ok)?;
         note(format_args!("exporting at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
-        let cut = match archive.cut_of_values(&span, at) {
-            // A node has joined small objects since they were listed.
-            Err(Error::Missing { .. }) => archive.cut_of_values(&span, at)?,
-            cut => cut?,
-        };
+        let cut = despite_deletions(|| archive.cut_of_values(&span, at))?;
         to_stdout(|stdout| {
             let mut line = String::new();
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));

@@ -11,7 +11,7 @@ use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde_json::json;
-use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, GapKind, Transaction};
+use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, Transaction};
 use tessera_model::{Timestamp, Version};
 use tessera_protocol::disk::verdict_of;
 
@@ -58,7 +58,7 @@ pub struct Args {
     /// Only this share of the transactions, counted from 0, so that N consumers can divide the work
     #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = parse_part)]
     part: (u32, u32),
-    /// Go on where `tessera range resume` may have lost writes. The error that stops the feed there names the mark
+    /// Go on past a gap, where transactions may be missing or lack writes. The error that stops the feed there names the mark
     #[arg(long, value_name = "MARK", value_parser = time::parse)]
     acknowledge: Option<Timestamp>,
 }
@@ -106,7 +106,7 @@ fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<(
             Ok(Event::Resolved(time, _)) => Ok(time.min(until)),
             Ok(Event::Waiting(gap)) => Err(gap.to_string()),
             Err(error) if error.may_pass() => Err(error.to_string()),
-            Err(Error::Gap(gap)) if let GapKind::Resumed(mark) = gap.kind => {
+            Err(Error::Interrupted { gap, mark }) => {
                 let advice = format!("begin again from an export, or go on with --acknowledge {mark}");
                 return Err(Exit::Refused.because(format!("{gap}; {advice}")));
             }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::Result;
-use tessera_archive::{Archive, Error, Location, Planned};
+use tessera_archive::{Archive, Error, Location, Planned, despite_deletions};
 use tessera_map::{Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
 use tessera_node::ArchivedSettings;
@@ -147,13 +147,11 @@ impl Restore {
 
     async fn plan(&self, spans: Vec<Span>) -> Result<(Restored, Vec<Planned>)> {
         let at = self.at;
-        let plans = self.read(move |archive| match archive.plan(&spans, at) {
-            // A node has joined small objects since they were listed.
-            Err(Error::Missing { .. }) => archive.plan(&spans, at),
-            plans => plans,
-        });
+        let plans = self.read(move |archive| despite_deletions(|| archive.plan(&spans, at)));
         let plans = plans.await?;
-        let horizon = plans.iter().map(|plan| plan.horizon).max().unwrap_or_default();
+        // An import's horizon is the time on its machine, which may have been behind that of the last payments.
+        let imported = (self.archived.is_none() && at <= time::now()).then_some(at);
+        let horizon = plans.iter().map(|plan| plan.horizon).chain(imported).max().unwrap_or_default();
         if horizon > time::now() + CLOCK_TOLERANCE {
             return Err(Exit::Refused.because(format!(
                 "the cluster would refuse every request id until {}, by the clock of whoever wrote {}; \

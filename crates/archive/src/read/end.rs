@@ -8,7 +8,7 @@ use tessera_model::{Key, Span, Timestamp};
 
 use super::section::Pace;
 use crate::region::keys_of;
-use crate::{Archive, Gap, NoteKind, Region, Result};
+use crate::{Archive, Gap, NoteKind, Region, Result, despite_deletions};
 
 /// Nodes ship at different moments, and one takes some seconds to step in for another.
 const RAGGED: Duration = Duration::from_secs(5);
@@ -35,8 +35,15 @@ pub enum Beyond {
 }
 
 impl Archive {
-    /// The time and the gaps come from one survey, so that an object which it missed cannot pass for the end.
+    /// A survey may list one period before a slice is stored in it, and the next after that slice's successor.
+    /// So a gap is looked for twice.
     pub fn end(&self) -> Result<End> {
+        let look = || despite_deletions(|| self.find_end());
+        look().and_then(|end| if let Beyond::Gap(_) = end.beyond { look() } else { Ok(end) })
+    }
+
+    /// The time and the gaps come from one survey, so that an object which it missed cannot pass for the end.
+    fn find_end(&self) -> Result<End> {
         let newest = self.survey_newest()?;
         let at = *newest.window.end();
         let is_closed =

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::merge::Merge;
 use super::section::{Pace, SectionReader, ahead};
+use super::stall::{Sequel, Stall};
 use crate::error::require;
 use crate::format::head::{Slice, Stored};
 use crate::region::Coverage;
@@ -68,13 +69,16 @@ pub struct FeedOptions {
     /// Only the transactions whose ids hash to this part of `parts`, counted from 0.
     pub part: u32,
     pub parts: u32,
-    /// The feed goes on past resumptions with marks up to this one, which an operator has acknowledged.
+    /// The feed goes on past gaps and resumptions with marks up to this one, which an operator has acknowledged.
     pub acknowledged: Timestamp,
+    /// It waits at least so long for slices that later ones have passed, before it takes them for lost.
+    pub patience: Duration,
 }
 
 impl Default for FeedOptions {
     fn default() -> Self {
-        Self { prefixes: vec![Key::default()], part: 0, parts: 1, acknowledged: Timestamp(0) }
+        let patience = Duration::from_secs(10);
+        Self { prefixes: vec![Key::default()], part: 0, parts: 1, acknowledged: Timestamp(0), patience }
     }
 }
 
@@ -106,6 +110,9 @@ pub struct Feed {
     /// Of all that were seen. It remembers the marks just before the cursor.
     coverage: Coverage,
     stretch: Option<Stretch>,
+    stall: Option<Stall>,
+    /// The end of the last gap that was acknowledged. Below this, it gives whatever the archive has.
+    excused: Timestamp,
 }
 
 /// A stretch of time that is covered for all keys.
@@ -144,7 +151,7 @@ impl FeedOptions {
     /// No prefixes stand for all keys.
     pub fn of(prefixes: &[impl AsRef<[u8]>], part: u32, parts: u32, acknowledged: Timestamp) -> Self {
         let prefixes = prefixes.iter().map(Key::new).chain(prefixes.is_empty().then(Key::default));
-        Self { prefixes: prefixes.collect(), part, parts, acknowledged }
+        Self { prefixes: prefixes.collect(), part, parts, acknowledged, ..Self::default() }
     }
 
     fn select(&self, mut transaction: Transaction) -> Option<Transaction> {
@@ -170,9 +177,8 @@ impl Archive {
         require(options.part < options.parts, "a feed's part must be below the number of parts")?;
         self.check_cluster(after.cluster, || format!("the cursor {after}"))?;
         self.check_kept(after.next_time())?;
-        let (slices, coverage) = Default::default();
-        let mut feed =
-            Feed { archive: self.clone(), options, cursor: after, slices, coverage, stretch: None };
+        let (archive, (slices, coverage, stretch, stall, excused)) = (self.clone(), Default::default());
+        let mut feed = Feed { archive, options, cursor: after, slices, coverage, stretch, stall, excused };
         // A range may have been resumed exactly at the cursor.
         feed.look(Timestamp(after.next_time().0.saturating_sub(1)))?;
         Ok(feed)
@@ -268,14 +274,20 @@ impl Feed {
         self.slices.iter().for_each(|slice| coverage.add(&slice.region.intersect(&future), slice.resumed));
         self.coverage = coverage;
 
-        let gaps = self.coverage.breaks(&future).into_iter().filter(|gap| self.options.stops_at(gap));
-        let end = match gaps.min_by_key(|gap| (gap.region.times.start, gap.kind == GapKind::NoSlices)) {
-            None => Timestamp::MAX,
-            Some(gap) if gap.region.times.start > start => gap.region.times.start,
-            Some(gap) if gap.kind == GapKind::NoSlices => {
-                return self.archive.check_kept(start).map(|()| Some(gap));
+        let is_excused = start < self.excused;
+        let limit =
+            if is_excused { self.excused.min(self.archive.period_of(start).end) } else { Timestamp::MAX };
+        let mut gaps = self.coverage.breaks(&future);
+        gaps.retain(|gap| self.options.stops_at(gap) && !(is_excused && gap.kind == GapKind::NoSlices));
+        let first =
+            gaps.into_iter().min_by_key(|gap| (gap.region.times.start, gap.kind == GapKind::NoSlices));
+        let end = match first {
+            None => limit,
+            Some(gap) if gap.region.times.start > start => gap.region.times.start.min(limit),
+            Some(gap) if let GapKind::Resumed(mark) = gap.kind => {
+                return Err(Error::Interrupted { gap: gap.into(), mark });
             }
-            Some(gap) => return Err(gap.into()),
+            Some(gap) => return self.wait_at(gap),
         };
         let pieces = self.archive.tile(&self.slices, &Region::all_keys(start..end))?;
         let abreast = pieces.partition_point(|piece| piece.region.times.start == start).max(8);
@@ -290,5 +302,24 @@ impl Feed {
         let later: Box<dyn Iterator<Item = _> + Send> = Box::new(ahead(readers));
         self.stretch = Some(Stretch { end, merge: Merge::default(), later: later.peekable() });
         Ok(None)
+    }
+
+    /// Returns `None` if the gap is an acknowledged one, which then holds the feed no longer.
+    fn wait_at(&mut self, mut gap: Gap) -> Result<Option<Gap>> {
+        let at = gap.region.times.start;
+        self.archive.check_kept(at)?;
+        self.stall.take_if(|stall| stall.at != at);
+        let stall = self.stall.get_or_insert_with(|| Stall::new(at));
+        match stall.search(&self.archive, self.options.patience)? {
+            Some(Sequel { at: end, .. }) if end <= self.options.acknowledged => {
+                self.excused = end;
+                Ok(None)
+            }
+            Some(Sequel { at: end, has_lasted: true }) => {
+                gap.region.times.end = gap.region.times.end.min(end);
+                Err(Error::Interrupted { gap: gap.into(), mark: end })
+            }
+            _ => Ok(Some(gap)),
+        }
     }
 }

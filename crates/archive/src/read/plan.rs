@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::overlay::Basis;
 use super::sort::Sorter;
 use super::tiling::Piece;
-use crate::error::require;
+use crate::error::{despite_deletions, require};
 use crate::region::span_of;
 use crate::{Archive, Cut, Error, Note, NoteKind, Region, Result, cells_of, format};
 
@@ -57,11 +57,11 @@ impl Archive {
 
     /// Fails where a [`plan`](Self::plan) would, but stores nothing.
     pub fn confirm(&self, spans: &[Span], at: Timestamp) -> Result<()> {
-        let confirm = || self.each_piece(&self.bases_of_spans(spans, at)?, |_| Ok(()));
+        let confirm = || despite_deletions(|| self.each_piece(&self.bases_of_spans(spans, at)?, |_| Ok(())));
         self.check_label()?;
         match confirm() {
             // Objects may have been joined or pruned since they were listed.
-            Err(Error::Missing { .. } | Error::Gap(_)) => confirm(),
+            Err(Error::Gap(_)) => confirm(),
             confirmed => confirmed,
         }
     }

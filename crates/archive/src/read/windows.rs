@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rangemap::{RangeMap, RangeSet};
 use tessera_model::{Span, Timestamp};
 
-use crate::error::OnProblem;
+use crate::error::{OnProblem, despite_deletions};
 use crate::format::head::{Part, Slice, Stored};
 use crate::region::{Coverage, divide, keys_of, span_of};
 use crate::{Archive, Error, Gap, GapKind, Region, Result, cells_of};
@@ -88,8 +88,8 @@ impl Archive {
                 Error::Missing { .. } => Err(error),
                 problem => on_problem(problem),
             };
-            let pieces = match survey(unless_missing) {
-                // Its writer has joined it with others since the listing.
+            let pieces = match despite_deletions(|| survey(unless_missing)) {
+                // It is still listed.
                 Err(Error::Missing { .. }) => survey(on_problem)?,
                 pieces => pieces?,
             };

@@ -3,8 +3,10 @@
 mod damage;
 mod ends;
 mod format;
+mod gaps;
 mod gateways;
 mod histories;
+mod live;
 mod model;
 mod pruning;
 mod rules;

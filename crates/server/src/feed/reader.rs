@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use tessera_api::pb;
-use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, GapKind, Transaction};
+use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, Transaction};
 use tessera_model::Verdict;
 use tessera_protocol::disk::verdict_of;
 use tokio::sync::mpsc::Sender;
@@ -131,7 +131,7 @@ pub fn status_of(error: Error) -> Status {
         _ if error.may_pass() => Status::unavailable(message),
         Error::NoArchive { .. } | Error::Refused { .. } | Error::Scratch(_) => Status::unavailable(message),
         Error::Invalid(_) | Error::Foreign { .. } => Status::invalid_argument(message),
-        Error::Gap(gap) if let GapKind::Resumed(mark) = gap.kind => Status::failed_precondition(format!(
+        Error::Interrupted { gap, mark } => Status::failed_precondition(format!(
             "{gap}; begin again from an export, or restart `tessera feed serve` with --acknowledge {mark}"
         )),
         Error::Gap(_) | Error::Pruned { .. } => Status::out_of_range(message),

@@ -58,6 +58,11 @@ impl Source {
         Archive::open(&self.from, self.access.options())
     }
 
+    /// Its reads fail if a folder hangs for so long.
+    pub fn open_with_patience(self, folder_patience: Duration) -> Result<Archive, Error> {
+        Archive::open(&self.from, Options { folder_patience, ..self.access.options() })
+    }
+
     /// Does the work on the archive, and shows its progress.
     pub async fn read<T: Send + 'static>(
         self,
@@ -147,7 +152,9 @@ pub fn exit_of(error: &Error) -> Option<Exit> {
         Error::Settings(_) | Error::Invalid(_) | Error::RepeatedKey { .. } => Some(Exit::Invalid),
         Error::NoArchive { .. } | Error::Unreachable { .. } => Some(Exit::Unreachable),
         Error::Refused { .. } => Some(Exit::Denied),
-        Error::Gap(_) | Error::Pruned { .. } | Error::Foreign { .. } => Some(Exit::Refused),
+        Error::Gap(_) | Error::Interrupted { .. } | Error::Pruned { .. } | Error::Foreign { .. } => {
+            Some(Exit::Refused)
+        }
         Error::SlicesDiffer { .. } | Error::BasesDiffer { .. } => Some(Exit::Differ),
         Error::Missing { .. } | Error::Damaged { .. } | Error::NewerFormat { .. } | Error::Scratch(_) => None,
     }

@@ -1,4 +1,7 @@
-//! The time that a restore or an export takes if it is given none.
+//! The time that a restore or an export takes if it is given none, and the writes that it lacks.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tessera_archive::{Archive, Beyond, End};
@@ -10,6 +13,10 @@ use crate::output::note;
 
 /// Further spans are only counted.
 const SPANS_MAX: usize = 50;
+const LATER_WRITES: &str = "the archive has later writes, but not for all keys, so no cut has them. Let the other \
+                            ranges ship theirs if they still can";
+/// A range that is catching up ships something in this time.
+const CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// It gives up later writes only at the archive's ragged end, and says so.
 pub fn newest(archive: &Archive) -> Result<Timestamp> {
@@ -25,9 +32,7 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
             return refuse(why, String::new());
         }
         Beyond::Writes(reaches) => {
-            let why = "the archive has later writes, but not for all keys, so no cut has them. Let the other ranges \
-                       ship theirs if they still can";
-            return refuse(why.into(), describe(&reaches));
+            return refuse(LATER_WRITES.into(), describe(&reaches));
         }
         Beyond::RaggedEnd => note(format_args!(
             "some writes of the seconds after {shown} are left out, since not all ranges have shipped theirs"
@@ -40,6 +45,22 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
         note(format_args!("the archive was not closed, so it lacks whatever was confirmed after {shown}"));
     }
     Ok(at)
+}
+
+/// Says which keys hold back the newest time, if the others have later writes and they are not catching up.
+pub fn held_back(archive: &Archive) -> Result<Option<String>> {
+    let (mut end, began) = (archive.end()?, Instant::now());
+    let first = end.at;
+    while let Beyond::Writes(reaches) = &end.beyond
+        && end.at == first
+    {
+        if began.elapsed() >= CATCHING_UP {
+            return Ok(Some(format!("{LATER_WRITES}{}", describe(reaches))));
+        }
+        sleep(CATCHING_UP / 4);
+        end = archive.end()?;
+    }
+    Ok(None)
 }
 
 fn describe(reaches: &[(Span, Timestamp)]) -> String {

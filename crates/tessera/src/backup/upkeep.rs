@@ -7,17 +7,23 @@ use bytesize::ByteSize;
 use serde_json::{Value, json};
 use tessera_archive::{Checkpoint, Pruned, Verified};
 
+use super::newest::held_back;
 use super::{Source, time};
 use crate::common::Common;
 use crate::output::{count, roughly};
 
 pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Result<()> {
     let work = source.read(move |archive, counts| {
-        Ok(archive.verify_from(start, |reached| counts.resume_with(format_args!("--resume {reached}")))?)
+        let Verified { windows, problems } =
+            archive.verify_from(start, |reached| counts.resume_with(format_args!("--resume {reached}")))?;
+        let mut problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
+        if problems.is_empty() {
+            problems.extend(held_back(archive)?);
+        }
+        Ok((windows, problems))
     });
-    let Verified { windows, problems } = work.await?;
+    let (windows, problems) = work.await?;
     let windows: Vec<_> = windows.restorable.into_iter().map(|window| window.into_inner()).collect();
-    let problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
     let in_json = windows.iter().map(|(from, to)| json!({"from": from.to_string(), "to": to.to_string()}));
     let in_words = windows.iter().map(|&(from, to)| {
         let age = roughly(time::age(to));

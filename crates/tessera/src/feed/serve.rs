@@ -1,5 +1,7 @@
 //! `tessera feed serve`: the feed as a gRPC call, so that applications need no keys to the archive.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use tessera_model::Timestamp;
 use tokio_util::sync::CancellationToken;
@@ -11,6 +13,9 @@ use crate::exit::Exit;
 use crate::logging::Log;
 use crate::serve::bind;
 use crate::{certificate, signals};
+
+/// A server whose mount hangs then ends its calls, so that their consumers go to another.
+const FOLDER_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Serve an archive's feed to applications, over gRPC
 ///
@@ -31,7 +36,7 @@ pub struct Args {
     /// Listen beyond loopback without TLS: whoever reaches the port can read every write
     #[arg(long)]
     insecure: bool,
-    /// Let all consumers go on where `tessera range resume` may have lost writes. The error that stops them there names the mark
+    /// Let all consumers go on past a gap, where transactions may be missing or lack writes. The error that stops them there names the mark
     #[arg(long, value_name = "MARK", value_parser = time::parse)]
     acknowledge: Option<Timestamp>,
     #[command(flatten)]
@@ -46,7 +51,7 @@ pub async fn run(Args { source, listen, insecure, acknowledge, .. }: Args) -> Re
             .because(format!("the certificate is for {holder}; make one with `tessera cert feed`")));
     }
     signals::ignore_strays()?;
-    let archive = tokio::task::spawn_blocking(|| source.open()).await??;
+    let archive = tokio::task::spawn_blocking(|| source.open_with_patience(FOLDER_PATIENCE)).await??;
     let (stop, requested) = (CancellationToken::new(), signals::stop_requested()?);
     let listener = bind(address, "consumers").await?;
     info!(address = %listener.local_addr()?, "serving the feed");

@@ -115,3 +115,29 @@ fn a_feed_stops_where_writes_may_be_lost_until_the_operator_agrees_and_where_the
     archive.put_note(NoteKind::Pruned, 5, &[]).unwrap();
     assert_rejected(&lenient, Code::OutOfRange, "begin again");
 }
+
+#[tokio::test]
+async fn a_consumer_leaves_a_server_whose_folder_hangs() {
+    let folders = [(); 2].map(|()| TempDir::new().unwrap());
+    let servers = folders.each_ref().map(|folder| serve(&command(folder)));
+    let options = Options { timeout: std::time::Duration::from_secs(60), ..Options::default() };
+    let mut feed = Feed::new(servers.iter().map(|(_, address)| address), options).unwrap();
+    while feed.next().await.unwrap().cursor.is_empty() {}
+    let first = usize::from(!servers[0].0.stderr().contains("follow the feed"));
+    let [hanging, sound] = [first, 1 - first].map(|index| folders[index].path().join("archive"));
+    crate::folders::shell(&format!("cd {} && mkfifo pipe && mv pipe ARCHIVE", hanging.display()));
+
+    let grow = move || {
+        let archive =
+            Archive::open(&format!("file://{}", sound.display()), tessera_archive::Options::new(|_| true))
+                .unwrap();
+        let mut object = archive.slice_writer(Origin { writer: NodeId(1), epoch: Epoch(1), map_hash: 0 });
+        object
+            .add(Region { span: Span::data(), times: Timestamp(1)..Timestamp(20) }, Timestamp(0), [])
+            .unwrap();
+        archive.put(&mut object.finish().unwrap()).unwrap();
+    };
+    tokio::task::spawn_blocking(grow).await.unwrap();
+    let goes_on = async { while feed.next().await.unwrap().resolved_unix_ns < 20 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(120), goes_on).await.unwrap();
+}

@@ -210,3 +210,19 @@ fn rows_that_were_written_while_the_clocks_were_ahead_are_imported_and_can_be_ch
     .succeeds();
     assert!(copy.run("export").succeeds().contains(r#""value":"MA==""#));
 }
+
+#[test]
+fn a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow() {
+    let (place, runtime, paid) = (Place::new(), Runtime::new().unwrap(), RequestId::new("alice"));
+    let url = format!("file://{}/archive", place.0.path().display());
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    let at = tessera_model::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
+    let mut import = tessera_archive::Import::new(tessera_archive::Options::new(|_| true));
+    import.push(1, b"alice", b"70", tessera_model::Version { at, ..Default::default() }).unwrap();
+    import.finish(&url, at - std::time::Duration::from_secs(600), || ()).unwrap();
+
+    let dev = Dev::start(&format!("--nodes 3 --restore {url}"));
+    let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
+    let again = runtime.block_on(client.transact(Transaction::new().add("alice", -30).id(paid)));
+    assert!(again.unwrap_err().to_string().contains("the id is older"));
+}

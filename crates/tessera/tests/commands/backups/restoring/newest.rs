@@ -70,6 +70,7 @@ fn the_writes_after_a_lost_range_are_given_up_only_on_request() {
         dev.run(&format!("put {key} paid"));
         place.run("export").stderr.contains("has later writes").then_some(())
     });
+    place.run("backup verify").fails(1, "has later writes");
     dev.stop();
     let founders = Founders::start(3, &place);
     let refused = founders.restore(&place, "");

@@ -1,0 +1,82 @@
+//! A feed waits for slices that are late, and stops where they are lost.
+
+use std::time::Duration;
+
+use tessera_archive::*;
+use tessera_model::Timestamp;
+
+use crate::support::*;
+
+fn follower(archive: &Archive, time: u64, acknowledged: u64) -> Feed {
+    let options = FeedOptions {
+        acknowledged: Timestamp(acknowledged),
+        patience: Duration::ZERO,
+        ..FeedOptions::default()
+    };
+    archive.follow(Some(since(time)), options).unwrap()
+}
+
+/// The times of the transactions, from as many polls as it takes to give up.
+fn given(feed: &mut Feed) -> Result<Vec<u64>> {
+    let all = [drain(feed)?.0, drain(feed)?.0, drain(feed)?.0].concat();
+    Ok(all.iter().map(|transaction| transaction.cursor.version.at.0).collect())
+}
+
+/// The upper keys have no slices from 20 on, and the lower none from 100 to 200.
+fn stuck(archive: &Archive) {
+    base(10).write(archive, &[]);
+    ship(archive, 1, all(10..20), &[put(15, "a", "1")]);
+    for times in [20..100, 200..300, 300..400, 400..500, 500..510] {
+        let [lower, _] = halves(times.clone());
+        ship(archive, 1, lower, &[put(times.start + 5, "a", "2")]);
+    }
+}
+
+fn go_on(archive: &Archive) {
+    for times in [250..300, 300..400, 400..500, 500..510] {
+        let [_, upper] = halves(times);
+        ship(archive, 2, upper, &[]);
+    }
+}
+
+#[test]
+fn a_feed_waits_for_a_range_that_is_stuck_and_stops_once_that_has_gone_on_without_some_writes() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    let mut feed = follower(&archive, 10, 0);
+    assert_eq!(given(&mut feed).unwrap(), [15]);
+    go_on(&archive);
+    assert!(matches!(feed.poll(), Ok(Event::Waiting(_))), "another holder may be about to ship them");
+    for mut feed in [feed, follower(&archive, 10, 249), follower(&archive, 150, 0)] {
+        let stopped = given(&mut feed);
+        assert!(matches!(stopped, Err(Error::Interrupted { mark: Timestamp(250), .. })), "{stopped:?}");
+    }
+}
+
+#[test]
+fn an_acknowledged_gap_costs_only_the_writes_that_the_archive_lacks() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    assert_eq!(given(&mut follower(&archive, 10, 1000)).unwrap(), [15], "late slices are not given up");
+    go_on(&archive);
+    assert_eq!(given(&mut follower(&archive, 10, 250)).unwrap(), [15, 25, 205, 305, 405, 505]);
+    assert_eq!(given(&mut follower(&archive, 150, 250)).unwrap(), [205, 305, 405, 505]);
+
+    ship(&archive, 1, all(520..530), &[]);
+    fails_with(given(&mut follower(&archive, 10, 250)), &["between 510 and 520"]);
+}
+
+#[test]
+fn a_feed_whose_archive_is_begun_again_stops_and_the_next_goes_by_the_new_period() {
+    let (folder, archive) = fresh();
+    base(10).write(&archive, &[]);
+    let mut old = follower(&archive, 10, 0);
+    files(folder.path()).iter().try_for_each(std::fs::remove_file).unwrap();
+    fails_with(old.poll(), &["no archive"]);
+    let options = Options { period: Duration::from_nanos(33), ..options() };
+    let again = Archive::create(&url(folder.path()), CLUSTER, options).unwrap();
+    base(110).write(&again, &[]);
+    ship(&again, 1, all(110..120), &[put(115, "a", "1")]);
+    fails_with(given(&mut old), &["between 10 and 110"]);
+    assert_eq!(given(&mut follower(&archive, 110, 0)).unwrap(), [115]);
+}

@@ -11,8 +11,9 @@ version, which would have expired every new id.
 version is refused only if it leads by a century.
 
 **A mistake in that fix.** The old check had also refused an import on a machine whose clock was slow. Without it, the
-horizon lay before the last payments, whose ids could run again. A review of the change found that. A restore now raises
-an import's horizon to its newest version, unless that is still ahead of the clock. The test is
+horizon lay before the last payments, whose ids could run again. A review of the change found that, and so did an
+independent, model-run test of every promise, with `an-import-on-a-slow-clock-lets-a-paid-payment-run-again.py`. A restore
+now raises an import's horizon to its newest version, unless that is over a minute ahead of the founders' clocks. The test is
 `imports::a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow`.
 
 **Cost.** An import from a cluster that is still written to fails only after its second read.

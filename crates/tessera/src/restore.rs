@@ -30,7 +30,7 @@ pub struct Args {
     ///
     /// Stop the archive's own cluster first, unless this is a drill. Each node must accept the URL (`serve --archives`).
     /// If the restore is interrupted, the same command resumes it.
-    #[arg(long, value_name = "URL", conflicts_with = "cluster_version")]
+    #[arg(long, value_name = "URL")]
     restore: Option<String>,
     /// Restore every transaction below this time: nanoseconds since 1970, or RFC 3339 [default: the newest possible]
     ///
@@ -51,6 +51,10 @@ pub struct Restore {
 }
 
 impl Args {
+    pub fn is_given(&self) -> bool {
+        self.restore.is_some()
+    }
+
     pub async fn open(self) -> Result<Option<Restore>> {
         let Self { restore: Some(url), at: chosen, access } = self else { return Ok(None) };
         let url = url.parse::<Location>()?.to_string();
@@ -150,7 +154,8 @@ impl Restore {
         let plans = self.read(move |archive| despite_deletions(|| archive.plan(&spans, at)));
         let plans = plans.await?;
         // An import's horizon is the time on its machine, which may have been behind that of the last payments.
-        let imported = (self.archived.is_none() && at <= time::now()).then_some(at);
+        // Versions that are further ahead than the founders' clocks can be come from a jump, and would expire all new ids.
+        let imported = (self.archived.is_none() && at <= time::now() + CLOCK_TOLERANCE).then_some(at);
         let horizon = plans.iter().map(|plan| plan.horizon).chain(imported).max().unwrap_or_default();
         if horizon > time::now() + CLOCK_TOLERANCE {
             return Err(Exit::Refused.because(format!(

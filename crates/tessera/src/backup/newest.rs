@@ -42,7 +42,9 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
     if is_closed {
         note(format_args!("the archive was closed by `tessera backup stop`, and ends at {shown}"));
     } else {
-        note(format_args!("the archive was not closed, so it lacks whatever was confirmed after {shown}"));
+        note(format_args!(
+            "the archive was not closed, or before cluster version 9; it lacks whatever was confirmed after {shown}"
+        ));
     }
     Ok(at)
 }

@@ -215,8 +215,9 @@ fn rows_that_were_written_while_the_clocks_were_ahead_are_imported_and_can_be_ch
 fn a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow() {
     let (place, runtime, paid) = (Place::new(), Runtime::new().unwrap(), RequestId::new("alice"));
     let url = format!("file://{}/archive", place.0.path().display());
-    std::thread::sleep(std::time::Duration::from_millis(2));
-    let at = tessera_model::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
+    // The machine of the restore may be a little slow too.
+    let at = tessera_model::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64)
+        + std::time::Duration::from_secs(50);
     let mut import = tessera_archive::Import::new(tessera_archive::Options::new(|_| true));
     import.push(1, b"alice", b"70", tessera_model::Version { at, ..Default::default() }).unwrap();
     import.finish(&url, at - std::time::Duration::from_secs(600), || ()).unwrap();

@@ -5,8 +5,6 @@ use std::fs;
 use serde_json::Value;
 use tessera_client::feed::{Feed, Options};
 
-use super::assert_same;
-use super::bank::rows_of;
 use super::place::{Place, decoded, lines_of, time};
 use crate::feeds::serve;
 use crate::folders::shell;
@@ -34,8 +32,11 @@ fn the_archive_of_version_8_is_restored_with_its_rows_and_outcomes() {
     assert!(place.window().contains(&at));
     assert_eq!(place.run("export").succeeds(), export.trim());
 
-    let dev = Dev::start(&format!("--nodes 3 --restore {}", place.url));
-    assert_same(&rows_of(&dev.address()), &place.export(at), at);
+    let dev = Dev::start(&format!("--nodes 3 --restore {} --cluster-version 8", place.url));
+    assert_eq!(dev.json("status")["cluster_version"], 8);
+    let copy = Place::folder();
+    dev.run(&format!("backup start --to {}", copy.url)).succeeds();
+    assert_eq!(copy.run("export").succeeds(), export.trim());
     let all = transactions(&feed);
     let id = |line: &Value| {
         format!("{} {}", decoded(&line["id"]["home_key"]), line["id"]["uuid"].as_str().unwrap())

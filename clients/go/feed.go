@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -18,6 +19,8 @@ const (
 	// A server sends a batch every second.
 	feedSilenceMax  = 5 * time.Second
 	feedRedialPause = 200 * time.Millisecond
+	// More than handshakes and pings come to. So many bytes are part of a batch that is still arriving.
+	feedMovingBytesMin = 8 << 10
 )
 
 var errSilent = errors.New("the server is silent")
@@ -124,14 +127,26 @@ func follow(ctx context.Context, addresses []string, options FeedOptions, take f
 func receiveFeed(ctx context.Context, address string, certs *certificates, request *pb.FollowRequest, take func(*pb.FeedBatch) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(feedSilenceMax, func() { cancel(errSilent) })
+	var bytes atomic.Int64
+	silence := time.NewTicker(feedSilenceMax)
 	defer silence.Stop()
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-silence.C:
+				if bytes.Swap(0) < feedMovingBytesMin {
+					cancel(errSilent)
+				}
+			case <-ctx.Done():
+			}
+		}
+	}()
 	socket, err := dial(ctx, address)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	conn, err := speakGRPC(socket, address, certs)
+	conn, err := speakGRPC(countedConn{socket, &bytes}, address, certs)
 	if err != nil {
 		return err
 	}
@@ -151,6 +166,7 @@ func receiveFeed(ctx context.Context, address string, certs *certificates, reque
 		if silence.Stop(); !take(batch) {
 			return nil
 		}
+		bytes.Store(0)
 		silence.Reset(feedSilenceMax)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -21,7 +22,28 @@ type RequestID struct {
 
 // NewID returns a fresh id.
 func NewID(homeKey string) RequestID {
-	return RequestID{homeKey, uuid.Must(uuid.NewV7())}
+	// uuid.NewV7 never goes back, so it would stay ahead once the clock has been.
+	unique, tick := uuid.New(), nextTick(time.Now())
+	binary.BigEndian.PutUint64(unique[:], uint64(tick/ticksPerMs<<16|0x7000|tick%ticksPerMs))
+	return RequestID{homeKey, unique}
+}
+
+// The twelve bits after a UUID's version hold a fraction of the millisecond (RFC 9562).
+const ticksPerMs = 1 << 12
+
+var lastTick atomic.Int64
+
+// nextTick keeps ids in the order of their making, unless the clock has gone back by a second or more.
+func nextTick(now time.Time) int64 {
+	for {
+		last, tick := lastTick.Load(), now.UnixMilli()*ticksPerMs+int64(now.Nanosecond())%1e6*ticksPerMs/1e6
+		if last-tick < 1000*ticksPerMs {
+			tick = max(tick, last+1)
+		}
+		if lastTick.CompareAndSwap(last, tick) {
+			return tick
+		}
+	}
 }
 
 // NewLedgerID returns a fresh id that is at home on its own row of a ledger, that of leg 0.

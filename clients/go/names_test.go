@@ -6,6 +6,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/google/uuid"
 )
@@ -22,6 +24,17 @@ func TestIDsNameRowsAndReadAsTheCommandLineDoes(t *testing.T) {
 	older, newer := NewLedgerID("l/"), NewLedgerID("l/")
 	expect(t, older.HomeKey, older.Row("l/", 0))
 	expect(t, newer.HomeKey < older.HomeKey, true)
+}
+
+func TestIDsFollowAClockThatIsSetBack(t *testing.T) {
+	NewID("while it is ahead")
+	// In here it is the year 2000, and time stands still.
+	synctest.Test(t, func(t *testing.T) {
+		older, newer := NewID("a"), NewID("a")
+		expect(t, newer.Time().UnixMilli(), time.Now().UnixMilli())
+		expect(t, older.UUID.String() < newer.UUID.String(), true)
+		expect(t, newer.UUID.Version(), 7)
+	})
 }
 
 func TestAPrefixEndsAfterItsLastKey(t *testing.T) {

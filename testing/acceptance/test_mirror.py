@@ -18,6 +18,7 @@ import pytest
 from cluster import ROOT, Cluster, eventually, run
 from feeds import Archived, load
 from postgres import postgres
+from tessera import Client
 
 MIRROR = [sys.executable, str(ROOT / "clients/python/examples/mirror.py")]
 CONNECTED = "SELECT 1 FROM pg_stat_activity WHERE application_name = %s"
@@ -77,3 +78,32 @@ def test_across_100_kills_the_feed_brings_the_first_export_to_the_last(
     ]
     assert database.execute("SELECT * FROM tessera_rows ORDER BY key").fetchall() == rows
     assert sum(state(part)[0] for part in range(PARTS)) == len(archived.transactions(first, last)) > KILLS
+
+
+def test_escapes_long_keys_and_a_second_load_in_a_database_without_an_encoding(
+    three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archived, prefix = Archived(three, stack), r"a\\\x00"
+    for name, value in stack.enter_context(postgres(archived.spare_port)).items():
+        monkeypatch.setenv(name, value)
+    with psycopg.connect(autocommit=True) as database:
+        database.execute("CREATE DATABASE bare ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0")
+    monkeypatch.setenv("PGDATABASE", "bare")
+    monkeypatch.setenv("TESSERA_FEED", archived.addresses)
+    database = stack.enter_context(psycopg.connect(autocommit=True))
+    gone, exported, followed = sorted(b"a\\\0" + random.randbytes(4093) for _ in range(3))
+    for key in gone, exported:
+        client.delete(gone)
+        client.put(key, "1")
+        (tmp_path / "rows").write_text(archived.export(at := archived.now()))
+        run(*MIRROR, "load", tmp_path / "rows", f"--at={at}")
+    client.put(followed, "1")
+    last, follower = archived.now(), subprocess.Popen([*MIRROR, "follow", "--prefix", prefix])
+    stack.callback(follower.wait)
+    stack.callback(follower.kill)
+    caught_up = "SELECT 1 FROM tessera_parts WHERE resolved >= %s"
+    eventually(lambda: database.execute(caught_up, (last,)).rowcount or follower.poll() is not None)
+    assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [
+        (exported,),
+        (followed,),
+    ]

@@ -1,6 +1,7 @@
 """The Python client's rules for sending again, against nodes that answer as they are told to."""
 
 import contextlib
+import shutil
 import signal
 import sys
 import time
@@ -18,7 +19,7 @@ import pytest
 from grpc import StatusCode
 
 from cluster import PATIENCE, run
-from tessera import Client, NotApplied, Rejected, Transaction, Unknown
+from tessera import Client, NotApplied, Rejected, Transaction, Unknown, _waiting
 from tessera._call import HARMLESS, Call
 from tessera._link import TRANSACT
 from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX, Pace
@@ -369,3 +370,27 @@ def test_an_inherited_client_refuses_at_once_and_leaves_its_parent_working(nodes
         "True",
     ]
     assert len(nodes.writes) == 1
+
+
+@pytest.mark.parametrize("timeout", [float("inf"), sys.maxsize])
+def test_an_endless_timeout_lets_a_call_run(nodes: Scripted, timeout: float) -> None:
+    nodes.script = [StatusCode.OK]
+    assert ends_in_time(lambda: Client(nodes.addresses, timeout=timeout).transact(WRITE, timeout=timeout))
+    assert nodes.writes
+
+
+def test_a_task_that_was_once_cancelled_can_wait() -> None:
+    """Debian 12's own Python has an `asyncio.timeout` that fails at this."""
+    program = f"""
+        import asyncio, contextlib, runpy
+
+        async def main():
+            asyncio.current_task().cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+            print(await runpy.run_path({_waiting.__file__!r})["Suspending"]().get(0.01))
+
+        asyncio.run(main())
+    """
+    for python in sys.executable, shutil.which("/usr/bin/python3.11") or sys.executable:
+        assert run(python, "-c", dedent(program)) == "None\n"

@@ -8,12 +8,13 @@
 
 A batch's rows and its cursor are one PostgreSQL transaction, so a follower can be killed at any moment, or run twice.
 With one part, the view `tessera_rows` is always a state that Tessera's transactions left. With several, it is once they have caught up.
-PostgreSQL indexes keys of up to 2,700 bytes.
+To begin again from a newer export, stop the followers and load it.
 """
 
 import argparse
 import json
 import os
+import re
 import sys
 from base64 import b64decode
 from pathlib import Path
@@ -24,9 +25,13 @@ from tessera import Feed, FeedBatch, NotApplied
 
 SCHEMA = """
 -- A deleted key stays without a value, or another part's older write would bring it back.
-CREATE TABLE tessera_versions (key bytea PRIMARY KEY, value bytea, version bytea NOT NULL);
-CREATE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
-CREATE TABLE tessera_parts (
+CREATE TABLE IF NOT EXISTS tessera_versions (key bytea NOT NULL, value bytea, version bytea NOT NULL);
+-- A B-tree cannot hold Tessera's longest keys.
+CREATE UNIQUE INDEX IF NOT EXISTS tessera_digests ON tessera_versions (sha256(key));
+CREATE INDEX IF NOT EXISTS tessera_keys ON tessera_versions USING hash (key);
+ALTER TABLE tessera_versions DROP CONSTRAINT IF EXISTS tessera_versions_pkey;
+CREATE OR REPLACE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
+CREATE TABLE IF NOT EXISTS tessera_parts (
     part int PRIMARY KEY,
     parts int NOT NULL,
     resolved bigint NOT NULL,
@@ -41,13 +46,25 @@ WHERE part = %s AND cursor = %s
 # All parts lock keys in the same order, so they cannot deadlock.
 WRITE = """
 INSERT INTO tessera_versions AS kept SELECT * FROM unnest(%b::bytea[], %b::bytea[], %b::bytea[]) ORDER BY 1
-ON CONFLICT (key) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
+ON CONFLICT (sha256(key)) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
 """
+
+
+def unescape(text: str) -> bytes:
+    """Reads a key as the `tessera` command does."""
+
+    def byte(escape: re.Match[bytes]) -> bytes:
+        if not escape[1]:
+            raise argparse.ArgumentTypeError(r"write a byte as \xNN, and a backslash as \\")
+        return bytes.fromhex(escape[2].decode()) if escape[2] else escape[1]
+
+    return re.sub(rb"\\(\\|x([0-9a-fA-F]{2}))?", byte, os.fsencode(text))
 
 
 def load(database: Connection, export: Path, at: int, parts: int) -> None:
     with database.transaction(), export.open() as lines:
         database.execute(SCHEMA)
+        database.execute("DELETE FROM tessera_parts; DELETE FROM tessera_versions")
         with database.cursor().copy("COPY tessera_versions FROM STDIN") as copy:
             for row in map(json.loads, lines):
                 copy.write_row(
@@ -70,7 +87,7 @@ def apply(database: Connection, part: int, cursor: str, batch: FeedBatch) -> boo
     return True
 
 
-def follow(database: Connection, part: int, prefixes: list[str]) -> None:
+def follow(database: Connection, part: int, prefixes: list[bytes]) -> None:
     """Returns when the stored cursor must be read again."""
     stored = database.execute(
         "SELECT parts, resolved, cursor FROM tessera_parts WHERE part = %s", (part,)
@@ -95,11 +112,18 @@ def main() -> None:
     loading.add_argument("--at", type=int, required=True, help="the export's time, in nanoseconds")
     loading.add_argument("--parts", type=int, default=1, help="how many followers will share the work")
     following.add_argument("--part", type=int, default=0)
-    following.add_argument("--prefix", action="append", default=[], help="as the export had it")
+    following.add_argument(
+        "--prefix", action="append", type=unescape, default=[], help="as the export had it"
+    )
     options = parser.parse_args()
-    with connect(autocommit=True) as database:
+    with connect(autocommit=True, client_encoding="utf8") as database:
         if options.command == "load":
             return load(database, options.export, options.at, options.parts)
+        with database.transaction():
+            # Tables that still have a primary key are converted by the first follower.
+            database.execute("LOCK tessera_parts IN EXCLUSIVE MODE")
+            if database.execute("SELECT 1 WHERE to_regclass('tessera_digests') IS NULL").rowcount:
+                database.execute(SCHEMA)
         while True:
             try:
                 follow(database, options.part, options.prefix)

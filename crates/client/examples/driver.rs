@@ -71,8 +71,11 @@ async fn main() -> Result<()> {
             }
         }
     }
+    let tls = env::var("TESSERA_CERTS").ok().map(Tls::load).transpose()?;
     let client = loop {
-        match Client::connect_with([&addresses], Options { timeout, ..Options::default() }).await {
+        match Client::connect_with([&addresses], Options { timeout, tls: tls.clone(), ..Options::default() })
+            .await
+        {
             Err(Error::NotApplied(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
             connected => break connected?,
         }

@@ -9,13 +9,16 @@ use tessera_api::pb::admin_client::AdminClient;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::Code;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Hints};
 use crate::dispatch::{Request, Undecided};
 use crate::transaction::{Body, Sealed};
 use crate::{
     Cause, ClusterChannel, ClusterId, Counters, Entry, Error, Outcome, Pages, Receipt, RequestId, Routing,
     Scan, Tls, Transaction, connect, driver, receipt,
 };
+
+/// A longer one could overflow an [`Instant`].
+const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -54,6 +57,7 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     cluster: Arc<Cluster>,
     requests: mpsc::Sender<Request>,
+    hints: Hints,
     counters: Arc<Mutex<Counters>>,
 }
 
@@ -69,15 +73,18 @@ impl Client {
     ) -> Result<Self, Error> {
         let seeds = addresses.into_iter().map(|address| address.as_ref().into()).collect();
         let open_max = options.open_max.clamp(1, Semaphore::MAX_PERMITS);
-        let cluster = Arc::new(Cluster::new(seeds, options));
+        let cluster =
+            Arc::new(Cluster::new(seeds, Options { timeout: options.timeout.min(TIMEOUT_MAX), ..options }));
         cluster.refresh(None).await?;
         if cluster.routing().ranges.is_empty() {
             let message = "the node has no map; run `tessera init`, or ask another".into();
             return Err(Error::NotApplied(Cause::Refused { code: Code::Unavailable, message }));
         }
         let (requests, queue) = mpsc::channel(open_max);
-        let counters = driver::spawn(&cluster, queue);
-        Ok(Self(Arc::new(Shared { cluster, requests, counters })))
+        let (hints, hint_queue) = mpsc::channel(1);
+        tokio::spawn(cluster.clone().follow(hint_queue));
+        let counters = driver::spawn(&cluster, queue, hints.clone());
+        Ok(Self(Arc::new(Shared { cluster, requests, hints, counters })))
     }
 
     /// Runs a transaction. A failed guard is a verdict, not an error. Dropping the future stops
@@ -130,8 +137,12 @@ impl Client {
     }
 
     pub(crate) async fn outcome_by(&self, id: &RequestId, deadline: Instant) -> Result<Outcome, Error> {
-        let answer =
-            self.0.cluster.outcome(id, false, deadline).await.map_err(|error| error.in_asking_about(id))?;
+        let answer = self
+            .0
+            .cluster
+            .outcome(id, false, &self.0.hints, deadline)
+            .await
+            .map_err(|error| error.in_asking_about(id))?;
         receipt::outcome(answer.as_ref()).ok_or_else(|| strange_verdict(id))
     }
 
@@ -141,7 +152,7 @@ impl Client {
         match self
             .0
             .cluster
-            .outcome(id, true, self.deadline())
+            .outcome(id, true, &self.0.hints, self.deadline())
             .await
             .map_err(|error| error.in_asking_about(id))?
         {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -22,6 +23,9 @@ const CHANNELS_MAX: usize = 2048;
 const REFRESH_PAUSE_MIN: Duration = Duration::from_millis(20);
 const REFRESH_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+
+/// Each asks for a newer map, and may name a node that has one.
+pub(crate) type Hints = mpsc::Sender<Option<Arc<str>>>;
 
 pub(crate) struct Cluster {
     pub seeds: Vec<Arc<str>>,
@@ -58,10 +62,7 @@ impl Cluster {
     /// Asks for a newer map, first from the node that is said to have one.
     pub async fn refresh(&self, hint: Option<Arc<str>>) -> Result<(), Error> {
         let known = self.routing();
-        let stride = (known.nodes.len() / INFORMANTS).max(1);
-        let spread = known.nodes.iter().skip(self.lot % stride).step_by(stride);
-        let mut informants: Vec<_> = spread.take(INFORMANTS).map(|node| node.address.clone()).collect();
-        fastrand::shuffle(&mut informants);
+        let informants = self.informants(&known);
         let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds_in_turn()).collect();
         let request = pb::RoutingRequest { known_epoch: known.epoch.0 };
         let ask = |channel| async move { connect::admin_over(channel).routing(request).await };
@@ -94,10 +95,18 @@ impl Cluster {
         &self,
         id: &RequestId,
         peek: bool,
+        hints: &Hints,
         deadline: Instant,
     ) -> Result<Option<pb::Outcome>, Error> {
         let request = &pb::GetOutcomeRequest { id: Some(id.into()), peek };
-        let ask = |channel| async move { StoreClient::new(channel).get_outcome(request.clone()).await };
+        let has_asked = AtomicBool::new(false);
+        let ask = |channel| {
+            if has_asked.swap(true, Ordering::Relaxed) {
+                // The first replica has failed or is slow, so the range may have moved.
+                let _ = hints.try_send(None);
+            }
+            async move { StoreClient::new(channel).get_outcome(request.clone()).await }
+        };
         let mut pause = self.options.slow;
         loop {
             let routing = self.routing();
@@ -105,13 +114,25 @@ impl Cluster {
             let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
             // A malformed address is a rejection, which would say that the transaction applied nothing.
             let is_valid = |address: &Arc<str>| connect::tidy(address).is_ok();
-            let addresses: Vec<_> = replicas.chain(self.seeds_in_turn()).filter(is_valid).collect();
+            let addresses: Vec<_> = replicas
+                .chain(self.seeds_in_turn())
+                .chain(self.informants(&routing))
+                .filter(is_valid)
+                .collect();
             match self.race(&addresses, deadline, ask).await {
                 Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
                 answer => return answer.map(|response| response.outcome),
             }
             pause = RETRY_PAUSE_MAX.min(2 * pause);
         }
+    }
+
+    fn informants(&self, known: &Routing) -> Vec<Arc<str>> {
+        let stride = (known.nodes.len() / INFORMANTS).max(1);
+        let spread = known.nodes.iter().skip(self.lot % stride).step_by(stride);
+        let mut informants: Vec<_> = spread.take(INFORMANTS).map(|node| node.address.clone()).collect();
+        fastrand::shuffle(&mut informants);
+        informants
     }
 
     fn seeds_in_turn(&self) -> impl Iterator<Item = Arc<str>> {

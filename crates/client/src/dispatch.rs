@@ -145,6 +145,15 @@ impl Dispatcher {
         self.failed(id, link, in_doubt, Cause::Refused { code, message });
     }
 
+    /// Takes when the last bytes of an unfinished answer came. Another node's copy would only compete with it.
+    pub fn set_arrival(&mut self, link: LinkId, last: Option<Instant>) {
+        let health = &mut self.links[link].health;
+        health.is_sending = last.is_some_and(|last| self.now < last + trials::PATIENCE);
+        if health.is_sending {
+            health.heard();
+        }
+    }
+
     pub fn broken(&mut self, link: LinkId, connected: bool, reason: String) {
         self.links[link].health.broke(self.now);
         self.links[link].outbox.clear();
@@ -228,9 +237,10 @@ impl Dispatcher {
     }
 
     fn may_hedge(&self, call: &Call) -> bool {
-        call.open.last().is_none_or(|&(link, sent)| {
-            self.now - sent >= trials::PATIENCE || self.links[link].trials.allow_hedge(self.now)
-        })
+        !call.open.iter().any(|&(link, _)| self.links[link].health.is_sending)
+            && call.open.last().is_none_or(|&(link, sent)| {
+                self.now - sent >= trials::PATIENCE || self.links[link].trials.allow_hedge(self.now)
+            })
     }
 
     fn is_stranded(&self, call: &Call) -> bool {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Hints};
 use crate::dispatch::{Dispatcher, Request, TICK};
 use crate::wire::{Event, LinkId, Wire};
 use crate::{ClusterId, Counters, Routing, Tls};
@@ -23,14 +23,17 @@ struct Driver {
     tls: Option<Tls>,
     wires: HashMap<LinkId, Wire>,
     events: mpsc::Sender<(LinkId, Event)>,
-    hints: mpsc::Sender<Option<Arc<str>>>,
+    hints: Hints,
     counters: Arc<Mutex<Counters>>,
 }
 
-/// The tasks end when the last sender of `requests` is dropped.
-pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -> Arc<Mutex<Counters>> {
+/// The task ends when the last sender of `requests` is dropped.
+pub(crate) fn spawn(
+    cluster: &Arc<Cluster>,
+    requests: mpsc::Receiver<Request>,
+    hints: Hints,
+) -> Arc<Mutex<Counters>> {
     let (events, event_queue) = mpsc::channel(EVENTS_QUEUED_MAX);
-    let (hints, hint_queue) = mpsc::channel(1);
     let counters = Arc::<Mutex<Counters>>::default();
     let routing = cluster.routing.subscribe();
     let dispatcher = Dispatcher::new(&cluster.seeds, cluster.routing(), &cluster.options, Instant::now());
@@ -45,7 +48,6 @@ pub(crate) fn spawn(cluster: &Arc<Cluster>, requests: mpsc::Receiver<Request>) -
         counters: counters.clone(),
     };
     tokio::spawn(driver.run(requests, event_queue, routing));
-    tokio::spawn(cluster.clone().follow(hint_queue));
     counters
 }
 
@@ -78,6 +80,9 @@ impl Driver {
             events.drain(..).for_each(|(link, event)| self.handle(link, event));
             requests.drain(..).for_each(|request| self.dispatcher.submit(request));
             if tick {
+                for (&link, wire) in &self.wires {
+                    self.dispatcher.set_arrival(link, wire.unfinished.last());
+                }
                 self.dispatcher.tick();
                 self.wires.retain(|&link, _| !self.dispatcher.is_idle(link));
                 let useless =

@@ -3,14 +3,19 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use tessera_access::Port;
 use tessera_api::limits::FEED_BATCH_BYTES_MAX;
 use tessera_api::pb::feed_client::FeedClient;
 pub use tessera_api::pb::{FeedBatch as Batch, FeedTransaction as Transaction, FeedWrite as Write, Verdict};
 use tessera_api::{pb, trusted_code};
-use tokio::time::{sleep, timeout};
-use tonic::{Code, Status, Streaming};
+use tokio::time::{sleep, timeout_at};
+use tonic::{Code, Response, Status};
+use tower::ServiceExt;
 
+use crate::arrivals::Arrivals;
 use crate::{Cause, Error, Tls, connect};
 
 /// A server sends a batch every second.
@@ -57,7 +62,17 @@ pub struct Feed {
     request: pb::FollowRequest,
     tls: Option<Tls>,
     timeout: Duration,
-    batches: Option<Streaming<Batch>>,
+    call: Option<Call>,
+    /// When the first server failed, since the last batch.
+    failed_at: Option<Instant>,
+}
+
+/// One call to one server. It outlives the futures that wait for it.
+struct Call {
+    /// The lock only keeps the feed `Sync`.
+    batches: Mutex<BoxStream<'static, Result<Batch, Status>>>,
+    arrivals: Arrivals,
+    awaited_since: Option<Instant>,
 }
 
 impl Feed {
@@ -72,7 +87,7 @@ impl Feed {
         }
         let Options { after, since_unix_ns, prefixes, part, parts, tls, timeout } = options;
         let request = pb::FollowRequest { after, since_unix_ns, prefixes, part, parts };
-        Ok(Self { addresses, request, tls, timeout, batches: None })
+        Ok(Self { addresses, request, tls, timeout, call: None, failed_at: None })
     }
 
     /// The next batch, which may be empty. Store its cursor together with its effects.
@@ -80,41 +95,63 @@ impl Feed {
     /// It fails with [`Error::NotApplied`] if no server answers in time. Nothing is skipped or repeated
     /// when it is called again after that, or after its future was dropped.
     pub async fn next(&mut self) -> Result<Batch, Error> {
-        let mut failed_at = None;
         loop {
-            let error = match timeout(SILENCE_MAX, self.receive()).await {
-                Ok(Ok(batch)) => {
+            let error = match self.receive().await {
+                Ok(batch) => {
                     self.request.after.clone_from(&batch.cursor);
+                    self.failed_at = None;
                     return Ok(batch);
                 }
-                Ok(Err(error)) => error,
-                Err(_) => Error::NotApplied(Cause::Silence),
+                Err(error) => error,
             };
-            self.batches = None;
+            self.call = None;
             self.addresses.rotate_left(1);
-            let is_late = failed_at.get_or_insert_with(Instant::now).elapsed() >= self.timeout;
+            let is_late = self.failed_at.get_or_insert_with(Instant::now).elapsed() >= self.timeout;
             if is_late || matches!(error, Error::Rejected { .. }) {
+                self.failed_at = None;
                 return Err(error);
             }
-            sleep(REDIAL_PAUSE).await;
         }
     }
 
     async fn receive(&mut self) -> Result<Batch, Error> {
-        let address = &self.addresses[0];
-        let failure = |status: Status| match trusted_code(&status) {
-            code @ Code::FailedPrecondition => Error::Rejected { code, message: status.message().into() },
-            _ => Error::from_status(address, &status),
+        let call = match self.call.take() {
+            Some(call) => call,
+            None => self.dial()?,
         };
-        let batches = match &mut self.batches {
-            Some(batches) => batches,
-            none => {
-                let channel = connect::channel_to(Port::Feed, None, address, self.tls.as_ref())?;
-                let mut server = FeedClient::new(channel).max_decoding_message_size(FEED_BATCH_BYTES_MAX);
-                none.insert(server.follow(self.request.clone()).await.map_err(failure)?.into_inner())
+        let (call, address) = (self.call.insert(call), &self.addresses[0]);
+        call.next().await.ok_or(Error::NotApplied(Cause::Silence))?.map_err(|status| {
+            match trusted_code(&status) {
+                code @ Code::FailedPrecondition => Error::Rejected { code, message: status.message().into() },
+                _ => Error::from_status(address, &status),
             }
+        })
+    }
+
+    fn dial(&self) -> Result<Call, Error> {
+        let (arrivals, request) = (Arrivals::default(), self.request.clone());
+        let channel = connect::channel_to(Port::Feed, None, &self.addresses[0], self.tls.as_ref())?;
+        let channel = channel.map_response(arrivals.watcher());
+        let mut server = FeedClient::new(channel).max_decoding_message_size(FEED_BATCH_BYTES_MAX);
+        let pause = sleep(self.failed_at.map_or(Duration::ZERO, |_| REDIAL_PAUSE));
+        let follow = async move {
+            pause.await;
+            server.follow(request).await.map(Response::into_inner)
         };
-        let batch = batches.message().await.map_err(failure)?;
-        batch.ok_or_else(|| failure(Status::unavailable("the server ended the feed")))
+        Ok(Call { batches: Mutex::new(follow.try_flatten_stream().boxed()), arrivals, awaited_since: None })
+    }
+}
+
+impl Call {
+    /// `None` if the server is silent.
+    async fn next(&mut self) -> Option<Result<Batch, Status>> {
+        loop {
+            let since = *self.awaited_since.get_or_insert_with(Instant::now);
+            if let Ok(batch) = timeout_at((since + SILENCE_MAX).into(), self.batches.get_mut().next()).await {
+                self.awaited_since = None;
+                return Some(batch.unwrap_or_else(|| Err(Status::unavailable("the server ended the feed"))));
+            }
+            self.awaited_since = Some(self.arrivals.last().filter(|&last| last > since)?);
+        }
     }
 }

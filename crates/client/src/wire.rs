@@ -7,17 +7,21 @@ use bytes::{Buf, BufMut};
 use futures_util::stream;
 use prost::Message;
 use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
-use tessera_api::{pb, trusted_code};
+use tessera_api::{MeantCluster, pb, trusted_code};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::http::uri::PathAndQuery;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Channel;
 use tonic::{Code, Status};
+use tower::ServiceExt;
 
+use crate::arrivals::Arrivals;
 use crate::encode::Field;
 use crate::error::root_cause;
-use crate::{ClusterChannel, ClusterId, Tls, connect};
+use crate::{ClusterId, Tls, connect};
 
 const BATCHES_QUEUED_MAX: usize = 64;
 
@@ -64,6 +68,8 @@ pub(crate) enum Event {
 /// Dropping it closes the stream.
 pub(crate) struct Wire {
     pub batches: mpsc::Sender<Batch>,
+    /// The bytes of a batch of answers that is not yet whole.
+    pub unfinished: Arrivals,
     hung_up: Arc<Notify>,
     task: AbortHandle,
 }
@@ -79,12 +85,14 @@ impl Wire {
         let (batches, queue) = mpsc::channel(BATCHES_QUEUED_MAX);
         let hung_up = Arc::new(Notify::new());
         let hang_up = hung_up.clone();
+        let unfinished = Arrivals::default();
+        let arrivals = unfinished.clone();
         let task = tokio::spawn(async move {
             let (connected, reason) = match connect::dial(&address, tls).await {
                 Err(reason) => (false, reason),
                 Ok(channel) => {
                     let end = tokio::select! {
-                        end = exchange(connect::naming(Some(cluster), channel), queue, link, &events) => end,
+                        end = exchange(cluster, channel, queue, link, &events, &arrivals) => end,
                         () = hang_up.notified() => Err(Status::unavailable("the node there does not serve")),
                     };
                     match end {
@@ -98,7 +106,7 @@ impl Wire {
             };
             let _ = events.send((link, Event::Broken { connected, reason })).await;
         });
-        Self { batches, hung_up, task: task.abort_handle() }
+        Self { batches, unfinished, hung_up, task: task.abort_handle() }
     }
 
     /// Breaks the stream. Unlike dropping it, this gives its last event.
@@ -114,17 +122,22 @@ impl Drop for Wire {
 }
 
 async fn exchange(
-    channel: ClusterChannel,
+    cluster: ClusterId,
+    channel: Channel,
     mut queue: mpsc::Receiver<Batch>,
     link: LinkId,
     events: &mpsc::Sender<(LinkId, Event)>,
+    unfinished: &Arrivals,
 ) -> Result<(), Status> {
+    let channel =
+        InterceptedService::new(channel.map_response(unfinished.watcher()), MeantCluster(Some(cluster)));
     let mut grpc = Grpc::new(channel).max_decoding_message_size(RESPONSE_BATCH_BYTES_MAX);
     grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
     let batches = tonic::Request::new(stream::poll_fn(move |context| queue.poll_recv(context)));
     let path = PathAndQuery::from_static("/tessera.v1.Store/TransactStream");
     let mut answers = grpc.streaming(batches, path, Batches).await?.into_inner();
     while let Some(batch) = answers.message().await? {
+        unfinished.forget();
         if events.send((link, Event::Answers(batch))).await.is_err() {
             break;
         }

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import sys
 from itertools import chain
 
@@ -38,7 +39,9 @@ async def answer(client: AsyncClient, number: str, *words: str) -> None:
 async def connect() -> AsyncClient:
     while True:
         with contextlib.suppress(NotApplied):
-            return await AsyncClient.connect(sys.argv[1], timeout=int(sys.argv[2]) / 1000)
+            return await AsyncClient.connect(
+                sys.argv[1], certs=os.getenv("TESSERA_CERTS"), timeout=int(sys.argv[2]) / 1000
+            )
 
 
 async def main() -> None:

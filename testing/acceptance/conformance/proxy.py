@@ -2,6 +2,8 @@
 
 import contextlib
 import socket
+import time
+from collections.abc import Iterable
 from enum import Enum, auto
 from itertools import cycle
 from threading import Condition, Thread
@@ -22,8 +24,9 @@ class Fault(Enum):
 class Proxy:
     """Hands each connection to the next of its targets, as a load balancer without health checks does."""
 
-    def __init__(self, address: Address, targets: list[Address]) -> None:
-        self.address, self._targets = address, cycle(targets)
+    def __init__(self, address: Address, targets: Iterable[Address], answer_rate: int | None = None) -> None:
+        """`answer_rate` is the most bytes that each caller gets in a second."""
+        self.address, self._targets, self._answer_rate = address, cycle(targets), answer_rate
         self._listener = socket.create_server(address)
         self._fault, self._changed = Fault.NONE, Condition()
         self._callers: set[socket.socket] = set()
@@ -76,6 +79,8 @@ class Proxy:
                 is_losing |= self._fault in (Fault.ANSWERS_LOST, Fault.SILENT)
                 if not is_losing:
                     caller.sendall(data)
+                if self._answer_rate:
+                    time.sleep(len(data) / self._answer_rate)
         self._wait_out(Fault.SILENT)
         hang_up(caller)
 

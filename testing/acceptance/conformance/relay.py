@@ -31,10 +31,12 @@ class Relay:
         self.rules: dict[bytes, Rule] = {}
         """Each is for the transactions that have these bytes in them, but for probes."""
         self.before_outcome: Callable[[], object] = lambda: None
+        self.cut_off: set[str] = set()
+        """These nodes keep their connections, and fail every transaction."""
         node = grpc.insecure_channel(cluster.nodes["n1"]["addr"], CHANNEL_OPTIONS)
         self._channel = stack.enter_context(node)
-        self._addresses = {name: self._serve(name, stack) for name in cluster.nodes}
-        self.addresses = ",".join(self._addresses.values())
+        self.advertised = {name: self._serve(name, stack) for name in cluster.nodes}
+        self.addresses = ",".join(self.advertised.values())
 
     def pass_on(self, request: pb.TransactRequest) -> pb.TransactResponse:
         return pb.TransactResponse.FromString(self._call("Store/Transact", request.SerializeToString()))
@@ -67,7 +69,7 @@ class Relay:
     def _routing(self, body: bytes) -> bytes:
         response = admin_pb2.RoutingResponse.FromString(self._call("Admin/Routing", body))
         for node in response.nodes:
-            node.client_address = self._addresses[node.name]
+            node.client_address = self.advertised[node.name]
         return response.SerializeToString()
 
     def _outcome(self, body: bytes) -> bytes:
@@ -75,6 +77,8 @@ class Relay:
         return self._call("Store/GetOutcome", body)
 
     def _transact(self, node: str, request: pb.TransactRequest) -> pb.TransactResponse:
+        if node in self.cut_off:
+            raise Failure(grpc.StatusCode.UNAVAILABLE)
         body = request.SerializeToString()
         for mark, rule in self.rules.copy().items():
             if mark in body and b"tessera-probe" not in body:

@@ -164,6 +164,21 @@ def test_a_second_loop_goes_on_after_the_first(secured: Cluster, stack: ExitStac
     assert {name: it.lines for name, it in followers.items()} == dict.fromkeys(followers, whole)
 
 
+def test_a_large_batch_on_a_slow_link_is_no_silence(secured: Cluster, stack: ExitStack) -> None:
+    archived, large = Archived(secured, stack), Transaction()
+    with Client(secured.addresses, certs=secured.admin, timeout=PATIENCE) as client:
+        for key in "abcd":
+            client.put(key, bytes(1_000_000))
+            large = large.append(key, "x")
+        since = archived.now()
+        assert client.transact(large).committed
+    link = Proxy(("127.0.0.1", archived.spare_port), [("127.0.0.1", archived.ports[0])], answer_rate=300_000)
+    stack.enter_context(closing(link))
+    followers = follow(stack, "{}:{}".format(*link.address), secured.admin, f"{since} 0 1")
+    reach(archived.now(), [followers])
+    assert {len(it.lines) for it in followers.values()} == {1}
+
+
 def test_refusals_end_the_feed_and_say_why(secured: Cluster, stack: ExitStack) -> None:
     archived, admin = Archived(secured, stack), secured.admin
     narrow = secured.certify("read-write narrow --prefix acct/")

@@ -94,7 +94,7 @@ func describe(outcome tessera.Outcome, err error) string {
 
 func connect(addresses string, timeout time.Duration) *tessera.Client {
 	for {
-		client, err := tessera.Connect(context.Background(), []string{addresses}, tessera.Options{Timeout: timeout})
+		client, err := tessera.Connect(context.Background(), []string{addresses}, tessera.Options{Timeout: timeout, Certs: os.Getenv("TESSERA_CERTS")})
 		if err == nil {
 			return client
 		} else if _, is := errors.AsType[*tessera.NotAppliedError](err); !is {

@@ -115,7 +115,7 @@ class Call:
                 if failure is None:
                     self._answered(link, sent, now)
                     return sending.result()
-                due = self._hedge_at = now + self._failed(link, *failure)
+                due = self._hedge_at = now + self._failed(link, sent, *failure)
                 if (
                     failure[0] is StatusCode.RESOURCE_EXHAUSTED
                     and not self._open
@@ -177,10 +177,13 @@ class Call:
                 other.outrun(self._pace.hedge, now)
         self._pace.verdict(now - sent, was_refused=bool(self._failures))
 
-    def _failed(self, link: Link, code: StatusCode, message: str) -> float:
+    def _failed(self, link: Link, sent: float, code: StatusCode, message: str) -> float:
         """Returns how long to wait before sending again, or raises what ends the call."""
         if code is StatusCode.INVALID_ARGUMENT and message.endswith(UNKNOWN_STEP):
             code, message = StatusCode.NOT_FOUND, f"its release is too old for this request ({message})"
+        elif code in (StatusCode.PERMISSION_DENIED, StatusCode.UNAUTHENTICATED):
+            link.renew()
+            code = StatusCode.ABORTED if link.renewed_at >= sent else code
         if code in HARMLESS or code is StatusCode.FAILED_PRECONDITION:
             link.heard_at = time.monotonic()
         else:

@@ -115,5 +115,12 @@ class Cluster:
                 raise ValueError("the client is closed")
             for address in (wanted := dict.fromkeys(addresses)):
                 if address not in self._links:
-                    self._links[address] = Link(address, self._certs, lambda: self.id)
+                    self._links[address] = self._link_to(address)
+                elif self._links[address].has_proved_useless() and address not in self.routing.addresses:
+                    # A balancer may lead a new connection to another node. Open calls keep the old one too.
+                    self._links[address] = self._link_to(address)
+                    self._links[address].shun()
             return [self._links[address] for address in wanted]
+
+    def _link_to(self, address: str) -> Link:
+        return Link(address, self._certs, lambda: self.id)

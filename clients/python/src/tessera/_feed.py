@@ -22,8 +22,8 @@ from ._wire import tessera_pb2 as pb
 
 FOLLOW = "/tessera.v1.Feed/Follow"
 REDIAL_PAUSE = 0.2
-# A consumer sends nothing but pings, and without them it would wait for a silent server for ever.
-OPTIONS = (*CHANNEL_OPTIONS, ("grpc.http2.max_pings_without_data", 0))
+PING_TIMEOUT_MIN = 5
+PING_TIMEOUT_MAX = 160
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,6 +83,7 @@ class Feed:
         )
         self._certs, self._timeout = Path(certs) if certs else None, timeout
         self._failed_at: float | None = None
+        self._ping_timeout, self._heard_at = PING_TIMEOUT_MIN, 0.0
 
     def __iter__(self) -> Iterator[FeedBatch]:
         forks.check()
@@ -90,9 +91,9 @@ class Feed:
             while True:
                 address, tls = self._addresses[0], self._credentials()
                 with (
-                    grpc.secure_channel(address, tls, OPTIONS)
+                    grpc.secure_channel(address, tls, self._options())
                     if tls
-                    else grpc.insecure_channel(address, OPTIONS) as channel
+                    else grpc.insecure_channel(address, self._options()) as channel
                 ):
                     follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
                     try:
@@ -108,9 +109,9 @@ class Feed:
             while True:
                 address, tls = self._addresses[0], self._credentials()
                 async with (
-                    grpc.aio.secure_channel(address, tls, OPTIONS)
+                    grpc.aio.secure_channel(address, tls, self._options())
                     if tls
-                    else grpc.aio.insecure_channel(address, OPTIONS) as channel
+                    else grpc.aio.insecure_channel(address, self._options()) as channel
                 ):
                     follow: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
                     try:
@@ -121,6 +122,16 @@ class Feed:
                         self._fail(error)
                 await asyncio.sleep(REDIAL_PAUSE)
 
+    def _options(self) -> list[tuple[str, int]]:
+        """A consumer sends nothing but pings, and without them it would wait for a silent server for ever."""
+        self._heard_at = time.monotonic()
+        own = {
+            "grpc.http2.max_pings_without_data": 0,
+            "grpc.keepalive_timeout_ms": 1000 * self._ping_timeout,
+            "grpc.http2.ping_timeout_ms": 1000 * self._ping_timeout,
+        }
+        return list((dict(CHANNEL_OPTIONS) | own).items())
+
     def _credentials(self) -> grpc.ChannelCredentials | None:
         return grpc.ssl_channel_credentials(*read_certificates(self._certs)) if self._certs else None
 
@@ -130,12 +141,18 @@ class Feed:
             tuple(map(read_transaction, told.transactions)), told.cursor, told.resolved_unix_ns, told.obstacle
         )
         self._request.after, self._failed_at = batch.cursor, None
+        self._heard_at = time.monotonic()
+        if batch.transactions:
+            self._ping_timeout = PING_TIMEOUT_MIN
         return batch
 
     def _fail(self, error: grpc.RpcError) -> None:
         reason = error.details() or error.code().name
         if is_refused(cast("grpc.Call", error)):
             raise Rejected(error.code().name, reason) from None
+        if time.monotonic() - self._heard_at >= self._ping_timeout:
+            # gRPC does not show the bytes that arrive, and a ping's answer may have waited behind a large batch.
+            self._ping_timeout = min(PING_TIMEOUT_MAX, 2 * self._ping_timeout)
         self._pass_over(reason)
 
     def _pass_over(self, reason: str) -> None:

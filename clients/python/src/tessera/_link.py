@@ -38,6 +38,8 @@ FOR_A_WHOLE_STREAM = {
 KEY_BYTES_MAX = 4096
 PROMPT_PROBES_NEEDED = 3
 DEFEATS_MAX = 8
+# After so many probes in a row without success, a connection is of no use.
+FRUITLESS_PROBES_MAX = 4
 PROBE_PAUSE = 0.05
 PROBE_TIMEOUT = 0.5
 CHANNEL_OPTIONS = (
@@ -99,6 +101,7 @@ class Link:
         self.address = address
         self.trusted = True
         self.heard_at = 0.0
+        self.renewed_at = 0.0
         self.trials = Trials()
         self._defeats = 0
         self._checked_at = 0.0
@@ -107,7 +110,7 @@ class Link:
         self._channel = self._dial()
         self._batcher = Batcher()
         self._lock = Lock()
-        self._prompt_probes = 0
+        self._prompt_probes = self._fruitless_probes = 0
         self._probe_due = 0.0
 
     def send(
@@ -140,6 +143,14 @@ class Link:
     def shun(self) -> None:
         with self._lock:
             self.trusted, self._prompt_probes = False, 0
+
+    def has_proved_useless(self) -> bool:
+        return self._fruitless_probes >= FRUITLESS_PROBES_MAX
+
+    def renew(self) -> None:
+        """Takes up new certificates, if the folder has any."""
+        with self._lock:
+            self._renew()
 
     def answered(self, now: float) -> None:
         self.heard_at, self._defeats = now, 0
@@ -175,7 +186,11 @@ class Link:
         def ended(sending: Sending) -> None:
             now = time.monotonic()
             with self._lock:
-                passed = failure_of(sending) is None and now - sent < prompt
+                failure = failure_of(sending)
+                # A node that sheds load works, and no other connection would do better.
+                works = failure is None or failure[0] is grpc.StatusCode.RESOURCE_EXHAUSTED
+                self._fruitless_probes = 0 if works else self._fruitless_probes + 1
+                passed = failure is None and now - sent < prompt
                 self._prompt_probes = self._prompt_probes + 1 if passed else 0
                 self.trusted |= self._prompt_probes >= PROMPT_PROBES_NEEDED
                 self._probe_due = now + PROBE_PAUSE
@@ -208,6 +223,7 @@ class Link:
         if certificates != self._certificates:
             self._certificates = certificates
             self._channel = self._dial()
+            self.renewed_at = time.monotonic()
 
     @forks.held_back()
     def _dial(self) -> grpc.Channel:

@@ -19,6 +19,8 @@ from ._transaction import Data, RequestId, Scan, Transaction, id_message
 from ._tries import AsyncReads, Tries
 from ._wire import tessera_pb2 as pb
 
+# A deadline that is centuries away overflows in gRPC, and has then passed.
+TIMEOUT_MAX = 365 * 24 * 3600
 UPGRADE = "the node's verdict is not known to this client; upgrade the client"
 
 
@@ -36,7 +38,7 @@ class Session(ABC):
             raise ValueError("give the address of at least one node")
         if cluster is not None and not re.fullmatch("[0-9a-f]{16}", cluster):
             raise ValueError("a cluster's id is the 16 hexadecimal digits that `tessera status` shows")
-        self._timeout = timeout
+        self._timeout = timeout = min(timeout, TIMEOUT_MAX)
         self._cluster = Cluster(seeds, Path(certs) if certs else None, timeout, slow, cluster)
 
     @property
@@ -87,7 +89,7 @@ class Session(ABC):
         return await Tries(self, id, self._deadline(timeout)).run(decide)
 
     def _deadline(self, timeout: float | None) -> float:
-        return time.monotonic() + (self._timeout if timeout is None else timeout)
+        return time.monotonic() + (self._timeout if timeout is None else min(timeout, TIMEOUT_MAX))
 
     async def _send(
         self, id: RequestId | None, home: bytes, body: bytes, in_doubt: bool, deadline: float

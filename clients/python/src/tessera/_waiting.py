@@ -35,7 +35,7 @@ class Suspending(Generic[T]):
     """A queue that any thread fills, and for which one task waits."""
 
     def __init__(self) -> None:
-        self._queue: asyncio.Queue[T] = asyncio.Queue()
+        self._queue: asyncio.Queue[T | None] = asyncio.Queue()
         self.loop, self.empty = asyncio.get_running_loop(), self._queue.empty
         self._thread = get_ident()
 
@@ -47,10 +47,12 @@ class Suspending(Generic[T]):
             self.loop.call_soon_threadsafe(self._queue.put_nowait, item)
 
     async def get(self, timeout: float) -> T | None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout):
-                return await self._queue.get()
-        return None
+        # Before Python 3.11.3, `asyncio.timeout` raises CancelledError in a task that has ever been cancelled.
+        timer = self.loop.call_later(timeout, self._queue.put_nowait, None)
+        try:
+            return await self._queue.get()
+        finally:
+            timer.cancel()
 
 
 def finish(work: Coroutine[Any, Any, T]) -> T:

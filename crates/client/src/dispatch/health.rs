@@ -35,6 +35,8 @@ pub(super) struct Health {
     /// A request would have gone to it since the last probe.
     pub wanted: bool,
     pub has_answered: bool,
+    /// It is in the middle of a large answer.
+    pub is_sending: bool,
     /// How long it has owed answers and given none.
     silence: Duration,
     failure_share: f32,
@@ -59,6 +61,7 @@ impl Health {
             owes: false,
             wanted: false,
             has_answered: false,
+            is_sending: false,
             silence: Duration::ZERO,
             failure_share: 0.0,
             penalty: PENALTY_MIN,
@@ -109,7 +112,7 @@ impl Health {
 
     pub fn broke(&mut self, now: Instant) {
         self.shun(now);
-        self.standing = Standing::Broken;
+        (self.standing, self.is_sending) = (Standing::Broken, false);
         (self.prompt_probes, self.fruitless_probes) = (0, 0);
     }
 

@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
@@ -52,8 +51,7 @@ public final class Client implements AutoCloseable {
    * Each is HOST:PORT, with commas between.
    */
   public static Client connect(String addresses, Options options) {
-    Cluster cluster =
-        Cluster.connect(Addresses.parse(addresses), options, InetAddress::getAllByName);
+    Cluster cluster = Cluster.connect(Addresses.parse(addresses), options, Dialer::lookUpAnew);
     return new Client(cluster, options.executor, options.timeout);
   }
 

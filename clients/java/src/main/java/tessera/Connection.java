@@ -8,7 +8,6 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -16,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import tessera.v1.RequestBatch;
 import tessera.v1.ResponseBatch;
@@ -219,27 +217,6 @@ final class Connection {
       } else {
         dialFailed(this, failure);
       }
-    }
-  }
-
-  /** Counts the bytes that pass, those of unfinished answers too. */
-  private static final class Traffic extends ClientStreamTracer.Factory {
-    final AtomicLong bytes = new AtomicLong();
-
-    @Override
-    public ClientStreamTracer newClientStreamTracer(
-        ClientStreamTracer.StreamInfo info, Metadata headers) {
-      return new ClientStreamTracer() {
-        @Override
-        public void inboundWireSize(long size) {
-          bytes.addAndGet(size);
-        }
-
-        @Override
-        public void outboundWireSize(long size) {
-          bytes.addAndGet(size);
-        }
-      };
     }
   }
 }

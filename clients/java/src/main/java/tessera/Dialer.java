@@ -1,5 +1,6 @@
 package tessera;
 
+import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,31 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
   private static final int MAP_BYTES_MAX = 64 << 20;
   private static final Executor BLOCKING =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tessera-dialer", true));
+
+  /**
+   * The JVM keeps a name's addresses for 30 s, and only the application can change that. But it
+   * tells spellings apart, which DNS does not, so each second of a minute has its own capitals.
+   */
+  static InetAddress[] lookUpAnew(String host) throws IOException {
+    if (host.contains(":")) {
+      return InetAddress.getAllByName(host);
+    }
+    char[] spelling = host.toCharArray();
+    long bits = Math.floorMod(System.nanoTime() / Pace.SECOND, 64);
+    for (int at = 0; at < spelling.length; at++) {
+      if (Character.isLetter(spelling[at])) {
+        spelling[at] =
+            bits % 2 == 0 ? Ascii.toLowerCase(spelling[at]) : Ascii.toUpperCase(spelling[at]);
+        bits /= 2;
+      }
+    }
+    try {
+      return InetAddress.getAllByName(new String(spelling));
+    } catch (UnknownHostException e) {
+      // Some C libraries want a name exactly as the hosts file has it.
+      return InetAddress.getAllByName(host);
+    }
+  }
 
   /** Starts the event loop, which the caller must shut down. */
   static Dialer start(Options options, Resolver resolver) {

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import io.grpc.ManagedChannel;
 import io.grpc.Status.Code;
-import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
@@ -41,7 +40,7 @@ public final class Feed implements Iterable<FeedBatch>, AutoCloseable {
     this.addresses = Iterators.cycle(Addresses.parse(addresses));
     request = options.request.clone();
     timeout = options.connection.timeout;
-    dialer = Dialer.start(options.connection, InetAddress::getAllByName);
+    dialer = Dialer.start(options.connection, Dialer::lookUpAnew);
   }
 
   /**

@@ -21,13 +21,19 @@ final class FeedCall extends ClientCall.Listener<FeedBatch> {
   /** A server sends a batch every second. */
   private static final int SILENT_SECONDS_MAX = 5;
 
+  /** So many bytes are part of a batch that is still arriving. */
+  private static final int MOVING_BYTES_MIN = 8 << 10;
+
   private final ManagedChannel channel;
   private final ClientCall<FollowRequest, FeedBatch> call;
+  private final Traffic traffic = new Traffic();
   private final BlockingQueue<News> news = new LinkedBlockingQueue<>();
 
   FeedCall(ManagedChannel channel, FollowRequest request) {
     this.channel = channel;
-    call = channel.newCall(FeedGrpc.getFollowMethod(), CallOptions.DEFAULT);
+    call =
+        channel.newCall(
+            FeedGrpc.getFollowMethod(), CallOptions.DEFAULT.withStreamTracerFactory(traffic));
     call.start(this, new Metadata());
     call.sendMessage(request);
     call.halfClose();
@@ -35,7 +41,11 @@ final class FeedCall extends ClientCall.Listener<FeedBatch> {
   }
 
   News next() throws InterruptedException {
-    News next = news.poll(SILENT_SECONDS_MAX, SECONDS);
+    News next;
+    do {
+      traffic.bytes.set(0);
+      next = news.poll(SILENT_SECONDS_MAX, SECONDS);
+    } while (next == null && traffic.bytes.get() >= MOVING_BYTES_MIN);
     call.request(1);
     return next == null ? new News(null, Failure.unknown("the server is silent")) : next;
   }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -24,6 +26,7 @@ record Driver(Client client) {
       return;
     }
     Options options = new Options().timeout(Duration.ofMillis(Long.parseLong(args[1])));
+    Optional.ofNullable(System.getenv("TESSERA_CERTS")).map(Path::of).ifPresent(options::certs);
     Driver driver = new Driver(connect(args[0], options));
     ExecutorService threads = Executors.newCachedThreadPool();
     new BufferedReader(new InputStreamReader(System.in, UTF_8))

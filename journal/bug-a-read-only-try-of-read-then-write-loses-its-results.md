@@ -15,7 +15,8 @@ All four clients kept the first try's id, so the resend of the read was a replay
 ## Fix
 
 A try that only reads drops an id that the client has made, and first cancels it if it is in doubt. A saved id must get
-an outcome, so there the client answers a replay by reading again without the id.
+an outcome, so there the client first reads without the id. At first it read again after a replay, which
+[never ended on a busy key](bug-a-repeated-read-then-write-never-learns-that-it-has-paid-a-busy-account.md).
 
 ## Cost
 

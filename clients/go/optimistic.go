@@ -67,7 +67,7 @@ func (c *Client) ReadThenWrite(ctx context.Context, decide Decide) (Receipt, err
 
 // ReadThenWriteAs is [Client.ReadThenWrite] under an id that the caller has saved. After a crash, ask for
 // its outcome or make this call again. If a try has already run, the receipt is a replay of that, whatever
-// decide says now. If decide fails with an error of its own, the id is cancelled.
+// decide says now. If decide fails with an error of its own or panics, the id is cancelled.
 func (c *Client) ReadThenWriteAs(ctx context.Context, id RequestID, decide Decide) (Receipt, error) {
 	return (&tries{client: c, id: &id, isSaved: true, inDoubt: true}).run(ctx, decide)
 }
@@ -90,6 +90,14 @@ func (t *tries) run(ctx context.Context, decide Decide) (Receipt, error) {
 		if failed, is := errors.AsType[*NotAppliedError](err); is && t.inDoubt {
 			err = &UnknownError{*t.id, failed.Cause, errors.Is(err, ErrClosed)}
 		}
+		if errors.Is(err, ErrStale) && t.inDoubt {
+			// Keys that keep changing must not hide a try that has run.
+			if outcome, decided, err := t.client.Peek(ctx, *t.id); err != nil {
+				return Receipt{}, err
+			} else if decided {
+				return t.replay(outcome), nil
+			}
+		}
 		if !errors.Is(err, ErrStale) || time.Until(deadline) < 2*pause {
 			return receipt, err
 		}
@@ -101,40 +109,39 @@ func (t *tries) run(ctx context.Context, decide Decide) (Receipt, error) {
 	}
 }
 
-func (t *tries) try(ctx context.Context, decide Decide) (Receipt, error) {
+func (t *tries) try(ctx context.Context, decide Decide) (receipt Receipt, err error) {
 	reads := &Reads{client: t.client, seen: map[string]*Entry{}, premises: NewTransaction()}
-	decided, reason := decideOn(ctx, reads, decide)
-	if reason == nil {
-		receipt, err := t.commit(ctx, decided, reads)
-		if reason = err; err == nil || isUndecided(err) {
-			return receipt, err
-		}
-	}
-	if _, hasFailedToRead := errors.AsType[*NotAppliedError](reason); hasFailedToRead {
-		return Receipt{}, reason
-	} else if err := reads.confirm(ctx); err != nil {
-		return Receipt{}, err
-	}
-	// It may have failed because an earlier try has been applied and has, say, emptied the account.
-	if earlier, err := t.settle(ctx); err != nil || earlier.Replayed {
-		return earlier, err
-	}
-	return Receipt{}, reason
-}
-
-// decideOn lets a panic pass, unless it may come of reads that never held together.
-func decideOn(ctx context.Context, reads *Reads, decide Decide) (decided *Transaction, err error) {
 	hasReturned := false
 	defer func() {
 		if !hasReturned {
-			if err = reads.confirm(ctx); errors.Is(err, ErrStale) {
+			// A panic that is not recovered here goes on with its own stack.
+			if receipt, err = t.insteadOfFailing(ctx, reads); err != nil || receipt.Replayed {
 				_ = recover()
 			}
 		}
 	}()
-	decided, err = decide(ctx, reads)
+	decided, reason := decide(ctx, reads)
 	hasReturned = true
-	return decided, err
+	if reason == nil {
+		if receipt, reason = t.commit(ctx, decided, reads); reason == nil || isUndecided(reason) {
+			return receipt, reason
+		}
+	}
+	if _, hasFailedToRead := errors.AsType[*NotAppliedError](reason); !hasFailedToRead {
+		if receipt, err = t.insteadOfFailing(ctx, reads); err != nil || receipt.Replayed {
+			return receipt, err
+		}
+	}
+	return Receipt{}, reason
+}
+
+// insteadOfFailing returns neither a replay nor an error if a try's failure stands.
+func (t *tries) insteadOfFailing(ctx context.Context, reads *Reads) (Receipt, error) {
+	if err := reads.confirm(ctx); err != nil {
+		return Receipt{}, err
+	}
+	// It may have failed because an earlier try has been applied and has, say, emptied the account.
+	return t.settle(ctx)
 }
 
 func (t *tries) commit(ctx context.Context, decided *Transaction, reads *Reads) (Receipt, error) {
@@ -155,15 +162,18 @@ func (t *tries) commit(ctx context.Context, decided *Transaction, reads *Reads) 
 		return Receipt{}, err
 	}
 	t.id, request.inDoubt = request.id, t.inDoubt
+	var read Receipt
+	if !decided.writes && t.isSaved {
+		// A resend under the id would be a replay, which has no results.
+		if read, err = t.client.Transact(ctx, reads.premised(decided, nil)); err != nil {
+			return Receipt{}, err
+		}
+	}
 	receipt, err := t.client.send(ctx, request)
 	if _, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 		// A premise that a key is absent can come true again, and let a late sending run.
 		t.inDoubt = true
-	} else if receipt.Replayed && receipt.Committed() && !decided.writes {
-		read, err := t.client.Transact(ctx, reads.premised(decided, nil))
-		if err != nil {
-			return Receipt{}, err
-		}
+	} else if receipt.Replayed && receipt.Committed() {
 		receipt.Results = read.Results
 	}
 	return receipt, err
@@ -178,7 +188,11 @@ func (t *tries) settle(ctx context.Context) (Receipt, error) {
 	if err != nil || outcome.Verdict == Cancelled {
 		return Receipt{}, err
 	}
-	return Receipt{Outcome: outcome, ID: *t.id, Replayed: true}, nil
+	return t.replay(outcome), nil
+}
+
+func (t *tries) replay(outcome Outcome) Receipt {
+	return Receipt{Outcome: outcome, ID: *t.id, Replayed: true}
 }
 
 func isUndecided(err error) bool {

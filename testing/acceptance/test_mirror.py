@@ -80,6 +80,14 @@ def test_across_100_kills_the_feed_brings_the_first_export_to_the_last(
     assert sum(state(part)[0] for part in range(PARTS)) == len(archived.transactions(first, last)) > KILLS
 
 
+def follow_until_now(database: psycopg.Connection, archived: Archived, stack: ExitStack, *flags: str) -> None:
+    last, follower = archived.now(), subprocess.Popen([*MIRROR, "follow", *flags])
+    stack.callback(follower.wait)
+    stack.callback(follower.kill)
+    caught_up = "SELECT 1 FROM tessera_parts WHERE resolved >= %s"
+    eventually(lambda: database.execute(caught_up, (last,)).rowcount or follower.poll() is not None)
+
+
 def test_escapes_long_keys_and_a_second_load_in_a_database_without_an_encoding(
     three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -98,12 +106,27 @@ def test_escapes_long_keys_and_a_second_load_in_a_database_without_an_encoding(
         (tmp_path / "rows").write_text(archived.export(at := archived.now()))
         run(*MIRROR, "load", tmp_path / "rows", f"--at={at}")
     client.put(followed, "1")
-    last, follower = archived.now(), subprocess.Popen([*MIRROR, "follow", "--prefix", prefix])
-    stack.callback(follower.wait)
-    stack.callback(follower.kill)
-    caught_up = "SELECT 1 FROM tessera_parts WHERE resolved >= %s"
-    eventually(lambda: database.execute(caught_up, (last,)).rowcount or follower.poll() is not None)
+    follow_until_now(database, archived, stack, "--prefix", prefix)
     assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [
         (exported,),
         (followed,),
     ]
+
+
+def test_a_table_with_a_primary_key_is_converted(
+    three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archived = Archived(three, stack)
+    for name, value in stack.enter_context(postgres(archived.spare_port)).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("TESSERA_FEED", archived.addresses)
+    database = stack.enter_context(psycopg.connect(autocommit=True))
+    client.put("a", "1")
+    (tmp_path / "rows").write_text(archived.export(at := archived.now()))
+    run(*MIRROR, "load", tmp_path / "rows", f"--at={at}")
+    database.execute(
+        "DROP INDEX tessera_digests, tessera_keys; ALTER TABLE tessera_versions ADD PRIMARY KEY (key)"
+    )
+    client.put(long := b"b" + random.randbytes(4095), "1")
+    follow_until_now(database, archived, stack)
+    assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [(b"a",), (long,)]

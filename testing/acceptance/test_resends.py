@@ -13,13 +13,14 @@ from textwrap import dedent
 from threading import Event, Thread, main_thread
 from types import FrameType
 from typing import Any
+from unittest.mock import patch
 
 import grpc
 import pytest
 from grpc import StatusCode
 
 from cluster import PATIENCE, run
-from tessera import Client, NotApplied, Rejected, Transaction, Unknown, _waiting
+from tessera import Client, NotApplied, Reads, Receipt, Rejected, Transaction, Unknown, _waiting
 from tessera._call import HARMLESS, Call
 from tessera._link import TRANSACT
 from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX, Pace
@@ -271,6 +272,33 @@ def test_an_alarm_at_any_line_reaches_the_caller_and_leaves_the_client_working(
             break
     assert line > 20
     client.close()
+
+
+@pytest.mark.parametrize("request_number", [3, 4], ids=["in a read", "in the write"])
+def test_read_then_write_never_swallows_an_alarm(client: Client, request_number: int) -> None:
+    sendings, send, tries = count(1), client._send, count()
+
+    async def send_and_ring(*arguments: Any) -> Receipt:
+        receipt = await send(*arguments)
+        if next(sendings) == request_number:
+            client.put("a", "changed")
+            raise Alarm
+        return receipt
+
+    def decide(reads: Reads) -> Transaction:
+        assert not next(tries)
+        return Transaction().put("d", repr([reads.get(key) for key in "abc"]))
+
+    with patch.object(client, "_send", send_and_ring), pytest.raises(Alarm):
+        client.read_then_write(decide)
+
+
+@pytest.mark.parametrize(
+    "step", ["if_equals", "if_version", "if_at_least", "if_at_most", "put", "add", "append"]
+)
+def test_none_is_no_value(step: str) -> None:
+    with pytest.raises(TypeError):
+        getattr(Transaction(), step)("key", None)
 
 
 def test_an_interrupted_call_is_not_sent_again(nodes: Scripted) -> None:

@@ -149,13 +149,12 @@ impl Client {
     /// The outcome of a transaction, if it has one so far. If not, it may still commit. It fails as
     /// [`outcome`](Self::outcome) does.
     pub async fn peek(&self, id: &RequestId) -> Result<Option<Outcome>, Error> {
-        match self
-            .0
-            .cluster
-            .outcome(id, true, &self.0.hints, self.deadline())
-            .await
-            .map_err(|error| error.in_asking_about(id))?
-        {
+        self.peek_by(id, self.deadline()).await
+    }
+
+    pub(crate) async fn peek_by(&self, id: &RequestId, deadline: Instant) -> Result<Option<Outcome>, Error> {
+        let answer = self.0.cluster.outcome(id, true, &self.0.hints, deadline).await;
+        match answer.map_err(|error| error.in_asking_about(id))? {
             Some(answer) if answer.verdict() == pb::Verdict::NotSeen => Ok(None),
             answer => receipt::outcome(answer.as_ref()).map(Some).ok_or_else(|| strange_verdict(id)),
         }

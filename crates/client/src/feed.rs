@@ -155,3 +155,28 @@ impl Call {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_feed_that_is_polled_with_a_timer_leaves_a_frozen_server() {
+        let listen = || TcpListener::bind("127.0.0.1:0");
+        let servers = [listen().await.unwrap(), listen().await.unwrap()];
+        let addresses = servers.each_ref().map(|server| server.local_addr().unwrap().to_string());
+        let mut feed = Feed::new(addresses, Options::default()).unwrap();
+        let consume = async {
+            for _ in 0..60 {
+                let _ = timeout(Duration::from_secs(1), feed.next()).await;
+            }
+        };
+        tokio::select! {
+            () = consume => panic!("the second server was never dialled"),
+            _ = servers[1].accept() => {}
+        }
+    }
+}

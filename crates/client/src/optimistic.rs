@@ -83,7 +83,7 @@ impl Client {
     /// [`read_then_write`](Self::read_then_write) under an id that the caller has saved. After a crash,
     /// ask for its [`outcome`](Self::outcome) or make this call again. If a try has already run, the
     /// receipt is a replay of that, whatever `decide` says now. If `decide` returns
-    /// [`Error::Rejected`], the id is cancelled.
+    /// [`Error::Rejected`] or panics, the id is cancelled.
     pub async fn read_then_write_as<F>(
         &self,
         id: RequestId,
@@ -122,6 +122,12 @@ impl<'a> Tries<'a> {
                 Err(error) if is_stale(&error) => Error::NotApplied(Cause::Contention),
                 ending => return ending.map_err(|error| self.undecided(error)),
             };
+            // Keys that keep changing must not hide a try that has run.
+            if let Some(id) = self.id_in_doubt()
+                && let Some(outcome) = self.client.peek_by(&id, self.deadline).await?
+            {
+                return Ok(replay(id, outcome));
+            }
             if Instant::now() + 2 * pause >= self.deadline {
                 return Err(self.undecided(error));
             }
@@ -142,15 +148,18 @@ impl<'a> Tries<'a> {
                 self.commit(reads.premised(decided)).await
             }
             Ok(Err(error)) => Err(error),
-            Err(panic) => match reads.confirm().await {
-                Err(error) if is_stale(&error) => Err(error),
-                _ => resume_unwind(panic),
-            },
+            Err(panic) => {
+                return Ok(self.instead_of_failing(&reads).await?.unwrap_or_else(|| resume_unwind(panic)));
+            }
         };
         let Err(rejection @ Error::Rejected { .. }) = ending else { return ending };
+        self.instead_of_failing(&reads).await?.ok_or(rejection)
+    }
+
+    async fn instead_of_failing(&self, reads: &Reads) -> Result<Option<Receipt>, Error> {
         reads.confirm().await?;
         // It may have failed because an earlier try has been applied and has, say, emptied the account.
-        self.settle().await?.ok_or(rejection)
+        self.settle().await
     }
 
     async fn commit(&mut self, mut transaction: Transaction) -> Result<Receipt, Error> {
@@ -166,9 +175,15 @@ impl<'a> Tries<'a> {
             (self.id, self.in_doubt) = (None, false);
         }
         transaction.id.clone_from(&self.id);
-        let mut receipt = self.send(transaction.seal()?).await?;
-        if let Some(read) = read.filter(|_| receipt.replayed && receipt.is_committed()) {
-            receipt.results = self.client.transact(read).await?.results;
+        let sealed = transaction.seal()?;
+        // A resend under the id would be a replay, which has no results.
+        let results = match read.filter(|_| self.is_saved) {
+            Some(read) => self.client.transact(read).await?.results,
+            None => vec![],
+        };
+        let mut receipt = self.send(sealed).await?;
+        if receipt.replayed && receipt.is_committed() {
+            receipt.results = results;
         }
         Ok(receipt)
     }
@@ -187,21 +202,28 @@ impl<'a> Tries<'a> {
 
     /// The receipt of a try that has run. If there is none, none ever will.
     async fn settle(&self) -> Result<Option<Receipt>, Error> {
-        let Some(id) = self.id.clone().filter(|_| self.in_doubt) else { return Ok(None) };
-        let Outcome { verdict, epoch, version } = self.client.outcome_by(&id, self.deadline).await?;
-        let replay = Receipt { id: Some(id), verdict, epoch, version, replayed: true, results: vec![] };
-        Ok((verdict != Verdict::Cancelled).then_some(replay))
+        let Some(id) = self.id_in_doubt() else { return Ok(None) };
+        let outcome = self.client.outcome_by(&id, self.deadline).await?;
+        Ok((outcome.verdict != Verdict::Cancelled).then(|| replay(id, outcome)))
+    }
+
+    fn id_in_doubt(&self) -> Option<RequestId> {
+        self.id.clone().filter(|_| self.in_doubt)
     }
 
     /// What it means for the id that some request has ended in this way.
     fn undecided(self, error: Error) -> Error {
-        match (self.id.filter(|_| self.in_doubt), error) {
+        match (self.id_in_doubt(), error) {
             (Some(id), Error::NotApplied(cause) | Error::Unknown { cause, .. }) => {
                 Error::Unknown { id, cause }
             }
             (_, error) => error,
         }
     }
+}
+
+fn replay(id: RequestId, Outcome { verdict, epoch, version }: Outcome) -> Receipt {
+    Receipt { id: Some(id), verdict, epoch, version, replayed: true, results: vec![] }
 }
 
 fn is_stale(error: &Error) -> bool {

@@ -23,12 +23,20 @@ class Follower:
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         stack.callback(self._process.wait)
         stack.callback(self._process.kill)
-        Thread(target=self._listen, daemon=True).start()
+        self._listener = Thread(target=self._listen, daemon=True)
+        self._listener.start()
 
     def loop_again(self) -> None:
         self.lines.pop()
         self.ending = ""
         print(file=self._process.stdin, flush=True)
+
+    def finish(self) -> None:
+        """Lets it exit, and takes in all that it has printed."""
+        assert self._process.stdin
+        self._process.stdin.close()
+        self._listener.join(PATIENCE)
+        assert not self._listener.is_alive()
 
     def _listen(self) -> None:
         for line in self._process.stdout or ():
@@ -62,6 +70,7 @@ def reach(time: int, groups: Iterable[dict[str, Follower]]) -> None:
 def end_with(followers: dict[str, Follower], kind: str, reason: str) -> None:
     eventually(lambda: all(it.ending for it in followers.values()))
     for name, it in followers.items():
+        it.finish()
         assert it.ending.startswith(kind) and reason in it.ending and len(it.lines) == 1, name
 
 

@@ -139,6 +139,24 @@ def test_a_function_that_fails_on_reads_of_one_moment_cancels_its_id(scene: Scen
     assert [scene.ask("pay-if-equal"), scene.ask("pay")] == ["rejected", "cancelled"]
 
 
+@pytest.mark.parametrize("verb", ["pay-if-equal", "pay-or-crash", "open-or-look"])
+@pytest.mark.parametrize("is_busy", [True, False], ids=["busy", "quiet"])
+def test_a_repeated_call_is_a_replay_whatever_its_function_does(
+    scene: Scene, verb: str, is_busy: bool
+) -> None:
+    assert scene.ask("pay-if-equal") == "committed"
+
+    @scene.rule
+    def every_premise_fails(_: str, request: pb.TransactRequest) -> pb.TransactResponse:
+        if is_busy and request.guards:
+            scene.direct.transact(Transaction().add(scene.payee, 1).put(scene.counter, "x"))
+        return scene.relay.pass_on(request)
+
+    # The driver says `rejected` of a receipt without results.
+    assert scene.ask(verb) == ("rejected" if is_busy and verb == "open-or-look" else "committed")
+    assert scene.marks() == b"x"
+
+
 @pytest.mark.parametrize("id", ["saved", "fresh", "in doubt"])
 def test_a_try_that_only_reads_has_its_results(scene: Scene, id: str) -> None:
     opening = Transaction(RequestId.new(scene.counter)).put(scene.counter, "o")
@@ -151,7 +169,8 @@ def test_a_try_that_only_reads_has_its_results(scene: Scene, id: str) -> None:
         if is_write and id == "in doubt" and not next(writes):
             raise Failure(StatusCode.UNAVAILABLE)
         response = scene.relay.pass_on(request)
-        if reads(request, scene.payer) and not next(looks):
+        if reads(request, scene.payer) and request.HasField("id") == (id == "saved") and not next(looks):
+            scene.direct.transact(Transaction().put(scene.counter, "o"))
             raise Failure(StatusCode.UNAVAILABLE)
         return response
 

@@ -11,15 +11,16 @@ Cause: `Health::tick` in crates/client/src/dispatch/health.rs counts only whole 
 one looks silent. The call fails over to both other replicas, and the three copies share the link until the deadline.
 Bytes that arrive could count as a sign of life.
 
-CONTROL=1 has the same link, but only one node can be reached, so there is one copy.
+CONTROL=1 has the same link, but only one node can be reached, so there is one copy. CLIENT=python scans with that client.
 """
 
 import contextlib
+import os
 import threading
 import time
 
 from scene import CONTROL, Cluster, Proxy, end
-from tessera import Client, Transaction
+from tessera import Client, NotApplied, Scan, Transaction
 
 
 class Narrow(Proxy):
@@ -50,6 +51,11 @@ with Client(cluster.addresses) as client:
             rows = rows.put(f"doc/{number:03}", "x" * 4000)
         client.transact(rows)
 for _ in range(3):
+    if os.getenv("CLIENT") == "python":
+        with contextlib.suppress(NotApplied), Client(links[0].address) as client:
+            if len(list(client.scan(Scan.prefix("doc/")))) == 1000:
+                end(0, "the rows were listed")
+        continue
     began, ended = (
         time.monotonic(),
         cluster.run("--addr", links[0].address, *["scan", "--prefix", "doc/", "--limit", "1000"]),

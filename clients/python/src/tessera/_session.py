@@ -8,6 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Iterable
 from os import PathLike
 from pathlib import Path
+from typing import cast
 
 from ._call import Call
 from ._cluster import Cluster
@@ -75,10 +76,7 @@ class Session(ABC):
         return page.entries, scan.beyond(page.entries[-1].key) if page.more and page.entries else None
 
     async def _outcome(self, id: RequestId, timeout: float | None) -> Outcome:
-        outcome = await self._ask_outcome(id, False, timeout)
-        if outcome is None:
-            raise Unknown(id, UPGRADE, lasting=True)
-        return outcome
+        return cast("Outcome", await self._ask_outcome(id, False, timeout))
 
     async def _read_then_write(
         self,
@@ -109,7 +107,7 @@ class Session(ABC):
         )
         told = pb.GetOutcomeResponse.FromString(answer).outcome
         outcome = read_outcome(told)
-        if outcome is None and told.verdict != pb.VERDICT_NOT_SEEN:
+        if outcome is None and not (peek and told.verdict == pb.VERDICT_NOT_SEEN):
             raise Unknown(id, UPGRADE, lasting=True)
         return outcome
 

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
-from ._errors import NotApplied, Rejected, Stale, Unknown
+from ._errors import Error, NotApplied, Rejected, Stale, Unknown
 from ._receipt import Entry, Receipt, Verdict
 from ._request import encode_request
 from ._transaction import Data, RequestId, Transaction, encode, writes
@@ -32,12 +32,18 @@ class AsyncReads:
     def __init__(self, read: Callable[[Transaction], Awaitable[Receipt]]) -> None:
         self._read = read
         self._seen: dict[bytes, Entry | None] = {}
+        self._is_interrupted = False
+        """A signal's handler has raised during a read, which no further try may swallow."""
 
     async def get(self, key: Data) -> bytes | None:
         """As `Reads.get`."""
         key = encode(key)
         if key not in self._seen:
-            receipt = await self._read(Transaction().get(key))
+            try:
+                receipt = await self._read(Transaction().get(key))
+            except Exception as error:
+                self._is_interrupted |= not isinstance(error, Error)
+                raise
             # Another task may have read the key meanwhile, and the premise must cover what both were told.
             self._seen.setdefault(key, receipt.entry(0))
         entry = self._seen[key]
@@ -50,7 +56,7 @@ class AsyncReads:
 
     async def _confirm(self) -> None:
         """Raises `Stale` if what was read may never have held together."""
-        if len(self._seen) > 1:
+        if len(self._seen) > 1 and not self._is_interrupted:
             # With more premises than fit in a request, no try could commit either.
             with contextlib.suppress(Rejected):
                 await self._read(self._premised(Transaction()))
@@ -70,6 +76,9 @@ class Tries:
         while True:
             with contextlib.suppress(Stale):
                 return await self._try(decide)
+            # Keys that keep changing must not hide a try that has run.
+            if (earlier := await self._earlier(peek=True)) is not None:
+                return earlier
             if time.monotonic() + 2 * pause >= self._deadline:
                 raise self._undecided(NotApplied(CONTENTION))
             await self._session._sleep(random.uniform(0, pause))
@@ -79,21 +88,28 @@ class Tries:
         reads = AsyncReads(self._read)
         try:
             try:
-                return await self._commit(await decide(reads), reads)
+                decided = await decide(reads)
             except (NotApplied, Unknown):
                 raise
-            except Exception:
-                await reads._confirm()
-                # It may have failed because an earlier try has been applied and has, say, emptied the account.
-                if (earlier := await self._settle()) is None:
-                    raise
-                return earlier
+            except Exception as failure:
+                return await self._instead_of(failure, reads)
+            try:
+                return await self._commit(decided, reads)
+            except Rejected as failure:
+                return await self._instead_of(failure, reads)
         except Stale:
             raise
         except (NotApplied, Unknown) as error:
             if (undecided := self._undecided(error)) is error:
                 raise
             raise undecided from error
+
+    async def _instead_of(self, failure: Exception, reads: AsyncReads) -> Receipt:
+        await reads._confirm()
+        # It may have failed because an earlier try has been applied and has, say, emptied the account.
+        if (earlier := await self._settle()) is None:
+            raise failure
+        return earlier
 
     async def _commit(self, decided: Transaction, reads: AsyncReads) -> Receipt:
         if decided.id not in (None, self._id):
@@ -105,25 +121,31 @@ class Tries:
                 return earlier
             self._id, self._in_doubt = None, False
         self._id, home, body = encode_request(reads._premised(decided, self._id))
+        # A resend under the id would be a replay, which has no results.
+        is_read_first = self._saved and not writes(decided)
+        results = (await self._read(reads._premised(decided))).results if is_read_first else ()
         try:
             receipt = await self._session._send(self._id, home, body, self._in_doubt, self._deadline)
         except Stale as stale:
             # A premise that a key is absent can come true again, and let a late sending run.
             self._in_doubt = stale.in_doubt and self._id is not None
             raise
-        if receipt.replayed and receipt.committed and not writes(decided):
-            return replace(receipt, results=(await self._read(reads._premised(decided))).results)
-        return receipt
+        return replace(receipt, results=results) if receipt.replayed and receipt.committed else receipt
 
     async def _read(self, transaction: Transaction) -> Receipt:
         return await self._session._send(*encode_request(transaction), False, self._deadline)
 
     async def _settle(self) -> Receipt | None:
         """The receipt of a try that has run. If there is none, none ever will."""
+        earlier = await self._earlier(peek=False)
+        return None if earlier is None or earlier.verdict is Verdict.CANCELLED else earlier
+
+    async def _earlier(self, peek: bool) -> Receipt | None:
+        """The id's outcome as a replay, if it is in doubt and has one."""
         if not (self._id and self._in_doubt):
             return None
-        it = await self._session._outcome(self._id, self._deadline - time.monotonic())
-        if it.verdict is Verdict.CANCELLED:
+        it = await self._session._ask_outcome(self._id, peek, self._deadline - time.monotonic())
+        if it is None:
             return None
         return Receipt(it.verdict, it.failed_index, it.epoch, self._id, True, (), version=it.version)
 

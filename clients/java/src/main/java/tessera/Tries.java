@@ -31,13 +31,28 @@ final class Tries {
 
   Receipt run(Function<Reads, Transaction> decide) {
     for (long pause = MILLISECOND; ; pause = Math.min(PAUSE_MAX, 2 * pause)) {
+      TesseraException failure;
+      Reason reason;
       try {
         return tryOnce(decide);
       } catch (NotAppliedException e) {
-        pauseIfStale(isInDoubt ? new UnknownOutcomeException(id, e.reason) : e, e.reason, pause);
+        failure = isInDoubt ? new UnknownOutcomeException(id, e.reason) : e;
+        reason = e.reason;
       } catch (UnknownOutcomeException e) {
-        pauseIfStale(e, e.reason, pause);
+        failure = e;
+        reason = e.reason;
       }
+      if (!reason.equals(Reason.STALE)) {
+        throw failure;
+      }
+      // Keys that keep changing must not hide a try that has run.
+      Optional<Outcome> earlier = isInDoubt ? bounded().peek(id) : Optional.empty();
+      if (earlier.isPresent()) {
+        return replay(earlier.get());
+      } else if (deadline - Pace.now() < 2 * pause) {
+        throw failure;
+      }
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pause));
     }
   }
 
@@ -70,9 +85,12 @@ final class Tries {
       id = null;
       isInDoubt = false;
     }
-    Receipt receipt = send(decided.seal(id, isInDoubt, reads.versions()));
-    return receipt.isReplayed() && receipt.isCommitted() && !decided.writes()
-        ? new Receipt(receipt.outcome(), receipt.id(), true, read(decided, reads).results())
+    Request<?, TransactResponse> request = decided.seal(id, isInDoubt, reads.versions());
+    // A resend under the id would be a replay, which has no results.
+    Receipt read = isSaved && !decided.writes() ? read(decided, reads) : null;
+    Receipt receipt = send(request);
+    return read != null && receipt.isReplayed() && receipt.isCommitted()
+        ? new Receipt(receipt.outcome(), receipt.id(), true, read.results())
         : receipt;
   }
 
@@ -109,17 +127,14 @@ final class Tries {
     }
     return Optional.of(bounded().outcome(id))
         .filter(outcome -> outcome.verdict() != Verdict.CANCELLED)
-        .map(outcome -> new Receipt(outcome, Optional.of(id), true, List.of()));
+        .map(this::replay);
+  }
+
+  private Receipt replay(Outcome outcome) {
+    return new Receipt(outcome, Optional.of(id), true, List.of());
   }
 
   private Client bounded() {
     return client.withTimeout(Duration.ofNanos(deadline - Pace.now()));
-  }
-
-  private void pauseIfStale(TesseraException failure, Reason reason, long pause) {
-    if (!reason.equals(Reason.STALE) || deadline - Pace.now() < 2 * pause) {
-      throw failure;
-    }
-    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pause));
   }
 }

@@ -1,0 +1,28 @@
+# The Python client takes a feed's certificate for a node
+
+An independent, model-run test of every promise under TLS found this in `9552655c`, with
+`the-python-client-takes-a-feeds-certificate-for-a-node.py`.
+
+## How it showed
+
+A feed server's certificate named a host that a node had too. While that node was down, a stand-in with the feed's key
+listened on its port, and the Python client believed its COMMITTED.
+
+## Cause
+
+The other three clients check the role in the server's certificate. Python's gRPC checks the authority and the host, and
+has no hook for anything else.
+
+## Fix
+
+**This is open,** and no fix has been tried in code. Until it is closed, give feed servers hosts that no node has.
+
+## Fixes that were not taken
+
+A handshake beforehand through `ssl` says nothing of the connection that gRPC makes afterwards. Pinning the certificate
+that it showed would, but fails behind a balancer. A name that only nodes' certificates have would need all of them to
+be issued anew. That leaves a relay within the process, which would do the TLS itself.
+
+## Test
+
+The script, which is an expected failure.

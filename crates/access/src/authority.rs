@@ -5,9 +5,7 @@
 //! NAME/ca.crt  NAME/tls.crt  NAME/tls.key  all that one holder needs
 //! ```
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +13,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     PublicKeyData,
 };
+use tessera_durable::Contents;
 
 use crate::credentials::{AUTHORITIES_FILE, CERTIFICATE_FILE, KEY_FILE};
 use crate::{Error, Identity};
@@ -48,8 +47,8 @@ impl Authority {
         fields.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         (fields.not_before, fields.not_after) = ((SystemTime::now() - BACKDATING).into(), expires.into());
         let certificate = fields.self_signed(&key).map_err(Error::at(folder))?;
-        write(folder, AUTHORITIES_FILE, &certificate.pem(), PUBLIC)?;
-        write(folder, AUTHORITY_KEY_FILE, &key.serialize_pem(), SECRET)?;
+        let (certificate, key) = (certificate.pem(), key.serialize_pem());
+        write(folder, [(AUTHORITIES_FILE, &certificate, PUBLIC), (AUTHORITY_KEY_FILE, &key, SECRET)])?;
         Self::open(folder)
     }
 
@@ -69,23 +68,23 @@ impl Authority {
         let mut fields = holder.fields(hosts).map_err(Error::at(&folder))?;
         fields.not_before = (SystemTime::now() - BACKDATING).into();
         let certificate = fields.signed_by(&key, &self.issuer).map_err(Error::at(&folder))?;
-        write(&folder, AUTHORITIES_FILE, &self.trusted, PUBLIC)?;
-        write(&folder, KEY_FILE, &key.serialize_pem(), SECRET)?;
-        write(&folder, CERTIFICATE_FILE, &certificate.pem(), PUBLIC)?;
+        let (certificate, key) = (certificate.pem(), key.serialize_pem());
+        write(
+            &folder,
+            [
+                (AUTHORITIES_FILE, &self.trusted, PUBLIC),
+                (KEY_FILE, &key, SECRET),
+                (CERTIFICATE_FILE, &certificate, PUBLIC),
+            ],
+        )?;
         Ok(folder)
     }
 }
 
-/// A reader sees the whole file or none of it.
-fn write(folder: &Path, name: &str, text: &str, mode: u32) -> Result<(), Error> {
-    let (path, draft) = (folder.join(name), folder.join(format!("{name}.new")));
-    let write = || {
-        fs::create_dir_all(folder)?;
-        _ = fs::remove_file(&draft);
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, &path)
-    };
-    write().map_err(Error::at(&path))
+fn write<const N: usize>(folder: &Path, files: [(&str, &str, u32); N]) -> Result<(), Error> {
+    let files =
+        files.map(|(name, text, mode)| Contents { path: folder.join(name), bytes: text.as_bytes(), mode });
+    tessera_durable::create_folder(folder)
+        .and_then(|()| tessera_durable::write_together(&files))
+        .map_err(Error::at(folder))
 }

@@ -2,11 +2,12 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use tessera_budget::{DiskBudget, Work};
+pub use tessera_durable::sync_folder as sync;
 
 /// Deep enough for a disk that was set aside, and no deeper, in case of a loop.
 const DEPTH_MAX: usize = 8;
@@ -60,21 +61,10 @@ pub fn bytes_under(folder: &Path) -> u64 {
     walk(folder, DEPTH_MAX, &mut HashSet::new())
 }
 
-pub fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
-}
-
 /// Gives a file new contents, durably and all at once. Other links to it keep the old.
 pub fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = file.with_extension("new");
-    let mut written = File::create(&draft)?;
     // A draft that has filled the disk would keep it full.
-    written
-        .write_all(bytes)
-        .and_then(|()| written.sync_all())
-        .inspect_err(|_| _ = fs::remove_file(&draft))?;
-    fs::rename(draft, file)?;
-    sync(file.parent().expect("a file is in a folder"))
+    tessera_durable::write(file, bytes).inspect_err(|_| _ = fs::remove_file(tessera_durable::draft_of(file)))
 }
 
 /// In the order of their names. A folder that is missing has none.

@@ -49,18 +49,9 @@ impl DiskFolder {
     /// Creates the folder if it is missing.
     pub fn open(path: impl Into<PathBuf>, budget: DiskBudget) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
-        create_durably(&path)?;
+        tessera_durable::create_folder(&path)?;
         Ok(Self { path, budget })
     }
-}
-
-fn create_durably(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent() else { return Ok(()) };
-    if !parent.exists() {
-        create_durably(parent)?;
-    }
-    fs::create_dir_all(folder)?;
-    fs::File::open(parent)?.sync_all()
 }
 
 /// It leaves those that have yet to be written, which the next sync writes or reports.
@@ -106,7 +97,7 @@ impl Folder for DiskFolder {
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.path)?.sync_all()
+        tessera_durable::sync_folder(&self.path)
     }
 
     fn write_in_background(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -3,8 +3,7 @@
 //! Nobody writes to a node that was disowned, so once its disk is set aside it must ask for a place. The list is kept
 //! beside the disks, where it outlasts both that and the process. It only says whom to ask, so a wrong one is harmless.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
@@ -64,17 +63,8 @@ impl Drop for Fellows {
 }
 
 fn write_or_warn(folder: &Path, addresses: &[Address]) {
-    let write = || -> io::Result<()> {
-        let draft = folder.join(FILE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(
-            addresses.iter().map(|address| format!("{address}\n")).collect::<String>().as_bytes(),
-        )?;
-        file.sync_all()?;
-        fs::rename(draft, folder.join(FILE))?;
-        super::sync(folder)
-    };
-    if let Err(error) = write() {
+    let lines: String = addresses.iter().map(|address| format!("{address}\n")).collect();
+    if let Err(error) = tessera_durable::write(&folder.join(FILE), lines.as_bytes()) {
         warn!(
             "could not note the other nodes in {}: {error}; without its disk this node may need --join",
             folder.display()

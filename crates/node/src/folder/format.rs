@@ -1,7 +1,7 @@
 //! The two files `FORMAT`, which name the cluster version that a build must speak to open the folder.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::Path;
 
 use tessera_map::ClusterVersion;
@@ -20,7 +20,9 @@ impl DataFolder {
             if version_in(&fs::read_to_string(path)?) >= Some(version) {
                 return Ok(());
             }
-            write_format(File::options().write(true).open(path)?, version)
+            let mut file = File::options().write(true).open(path)?;
+            file.write_all(format_line(version).as_bytes())?;
+            file.sync_data()
         };
         let (original, copy) = (self.path.join("FORMAT"), self.path.join("current/FORMAT"));
         // A copy that is missing or unreadable lets no build in.
@@ -37,9 +39,8 @@ impl DataFolder {
     }
 }
 
-pub fn write_format(mut file: File, version: ClusterVersion) -> io::Result<()> {
-    file.write_all(format!("{FORMAT}{version}\n").as_bytes())?;
-    file.sync_data()
+pub fn format_line(version: ClusterVersion) -> String {
+    format!("{FORMAT}{version}\n")
 }
 
 pub fn version_in(format: &str) -> Option<ClusterVersion> {

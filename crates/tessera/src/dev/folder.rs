@@ -14,7 +14,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::SystemTime;
 use std::{fmt, io};
 
@@ -69,7 +69,7 @@ impl Folder {
     /// Takes the folder for as long as the file is open, and removes the listing of an earlier run.
     pub fn claim(self) -> Result<(Self, File)> {
         let open = || -> io::Result<_> {
-            fs::create_dir_all(&self.path)?;
+            tessera_durable::create_folder(&self.path)?;
             Ok((Self { path: self.path.canonicalize()? }, File::create(self.path.join(LOCK))?))
         };
         let (folder, lock) = open().with_context(|| format!("cannot use {self}; choose another --dir"))?;
@@ -112,8 +112,10 @@ impl Folder {
     /// Issues a new certificate, after making the authority if there is none, and returns its folder.
     pub fn certify(&self, name: &str, role: Role) -> Result<PathBuf> {
         let (certs, expires) = (self.certs(), SystemTime::now() + 10 * YEAR);
-        let authority =
-            if certs.exists() { Authority::open(&certs) } else { Authority::create(&certs, expires) };
+        let authority = match Authority::create(&certs, expires) {
+            Err(tessera_access::Error::Exists(_)) => Authority::open(&certs),
+            created => created,
+        };
         let hosts = if role == Role::Node { vec!["127.0.0.1".into(), "localhost".into()] } else { vec![] };
         Ok(authority?.issue(&Identity { name: name.into(), role, prefixes: vec![], expires }, &hosts)?)
     }
@@ -149,12 +151,9 @@ impl Folder {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// A reader sees the whole file or none of it.
     fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let (path, draft) = (self.path.join(name), self.path.join(Path::new(name).with_extension("new")));
-        let written = fs::write(&draft, serde_json::to_string_pretty(value)? + "\n");
-        written
-            .and_then(|()| fs::rename(&draft, &path))
+        let path = self.path.join(name);
+        tessera_durable::write(&path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -1,0 +1,110 @@
+//! Small files and folders that outlast a power cut.
+//!
+//! A file is written as a draft, synced, and renamed, and then its folder is synced. So a reader or a crash finds all of
+//! the old contents or all of the new, and only the new once the call has returned.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+/// The permissions that a new file usually gets, before the umask.
+const USUAL_MODE: u32 = 0o666;
+
+pub struct Contents<'a> {
+    pub path: PathBuf,
+    pub bytes: &'a [u8],
+    /// Its permissions, before the umask.
+    pub mode: u32,
+}
+
+/// Makes or replaces a file. Other links to it keep the old contents.
+pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_together(&[Contents { path: path.into(), bytes, mode: USUAL_MODE }])
+}
+
+/// Replaces no file until all their drafts are synced, and then renames those in order, with no wait between.
+pub fn write_together(files: &[Contents]) -> io::Result<()> {
+    files.iter().try_for_each(Contents::write_draft)?;
+    files.iter().try_for_each(|file| fs::rename(file.draft(), &file.path))?;
+    files.iter().try_for_each(|file| sync_name(&file.path))
+}
+
+/// What a failed write may leave, until the next one.
+pub fn draft_of(path: &Path) -> PathBuf {
+    path.with_added_extension("new")
+}
+
+impl Contents<'_> {
+    fn draft(&self) -> PathBuf {
+        draft_of(&self.path)
+    }
+
+    fn write_draft(&self) -> io::Result<()> {
+        // A draft that a crash has left would keep its permissions.
+        let is_restricted = self.mode != USUAL_MODE;
+        if is_restricted {
+            _ = fs::remove_file(self.draft());
+        }
+        let draft = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .create_new(is_restricted)
+            .mode(self.mode)
+            .open(self.draft())?;
+        fill(draft, self.bytes)
+    }
+}
+
+/// For a file whose reader takes a torn one for none. It renames nothing, so it may precede a rename in a step that is repeated.
+pub fn write_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    fill(File::create(path)?, bytes)?;
+    sync_name(path)
+}
+
+fn fill(mut file: File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+/// Makes a folder, and any above it. One that exists is synced too, since an earlier try may have got no further.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    if let Some(parent) = path.parent().filter(|parent| !parent.exists()) {
+        create_folder(parent)?;
+    }
+    fs::create_dir_all(&path)?;
+    sync_name(&path)
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    match std::path::absolute(path)?.parent().map_or(Ok(()), sync_folder) {
+        // A folder that may not be read cannot be synced alone.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::sync(),
+        synced => synced?,
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_file_is_replaced_unless_all_can_be() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["tls.key", "tls.crt"].map(|name| folder.path().join(name));
+        let write = |bytes| write_together(&paths.clone().map(|path| Contents { path, bytes, mode: 0o600 }));
+        fs::write(folder.path().join("tls.key.new"), "left by a crash").unwrap();
+        write(b"old").unwrap();
+        fs::create_dir(folder.path().join("tls.crt.new")).unwrap();
+        write(b"new").unwrap_err();
+        assert_eq!(paths.map(|path| fs::read(path).unwrap()), [b"old"; 2]);
+    }
+}

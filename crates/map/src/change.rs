@@ -197,8 +197,7 @@ impl Map {
         changes: impl IntoIterator<Item = &'a Change>,
         is_fit: IsFit,
     ) -> (Option<Delta>, Vec<Result<(), Refusal>>) {
-        let mut draft = Draft { map: self.clone(), edits: vec![], published: self.header.last_generation };
-        draft.map.header.epoch = self.epoch().next();
+        let mut draft = Draft::after(self);
         let results: Vec<_> = changes.into_iter().map(|change| draft.make(change, is_fit)).collect();
         draft.map.header.parent = self.as_parent_of(&draft.edits);
         let delta = Delta { header: draft.map.header, edits: draft.edits };
@@ -215,8 +214,27 @@ struct Draft {
 }
 
 impl Draft {
+    fn after(map: &Map) -> Self {
+        let mut draft = Self { map: map.clone(), edits: vec![], published: map.header.last_generation };
+        draft.map.header.epoch = map.epoch().next();
+        draft
+    }
+
     fn make(&mut self, change: &Change, is_fit: IsFit) -> Result<(), Refusal> {
-        self.map.check_majorities(change, is_fit)?;
+        let trial = self.trial(change)?;
+        self.map.check_draft(change, &trial, is_fit)?;
+        self.map = trial.map;
+        self.edits.extend(trial.edits);
+        Ok(())
+    }
+
+    /// What the change would make of this draft, with only its own edits.
+    fn trial(&self, change: &Change) -> Result<Self, Refusal> {
+        let mut trial = Self { map: self.map.clone(), edits: vec![], published: self.published };
+        trial.apply(change).map(|()| trial)
+    }
+
+    fn apply(&mut self, change: &Change) -> Result<(), Refusal> {
         match *change {
             Change::Join { ref candidate, vacancy } => self.join(candidate, vacancy),
             Change::Activate(node) => self.set_standing(node, Standing::Active),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_map::{Change, ClusterVersion, Delta, Map, Range, Refusal};
+use tessera_map::{Change, ClusterVersion, Delta, Map, Nodes, Range, Refusal};
 use tessera_model::{
     Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Span, Test, Ticket, Transaction,
     Value, Verdict,
@@ -114,6 +114,8 @@ struct Wish {
     /// `None` for the node's own wishes, which it repeats for as long as it has them.
     asker: Option<Asker>,
     deadline: Instant,
+    /// Those who were asked for its sake whether they are fit.
+    guarantors: Nodes,
 }
 
 impl Wish {
@@ -128,7 +130,12 @@ impl Wish {
 
 impl Amender {
     pub fn wish(&mut self, context: &mut Context, asker: Option<Asker>, change: Change) {
-        let wish = Wish { change, asker, deadline: context.now() + context.timing.request };
+        let wish = Wish {
+            change,
+            asker,
+            deadline: context.now() + context.timing.request,
+            guarantors: Nodes::new(),
+        };
         let drafted = self.drafted.iter().flat_map(|(_, wishes)| wishes);
         let mut known = self.pending.iter().chain(drafted).chain(self.checking.iter().map(|(wish, _)| wish));
         if self.pending.len() + self.checking.len() + self.doubted.len() >= PENDING_MAX {
@@ -138,12 +145,12 @@ impl Amender {
         }
     }
 
-    fn check(&mut self, context: &mut Context, wish: Wish) {
-        let guarantors = context.map.guarantors(&wish.change);
-        if guarantors.is_empty() {
+    fn check(&mut self, context: &mut Context, mut wish: Wish) {
+        wish.guarantors = context.map.guarantors(&wish.change);
+        if wish.guarantors.is_empty() {
             return self.pending.push(wish);
         }
-        for node in guarantors {
+        for &node in &wish.guarantors {
             self.fitness.0.remove(&node);
             context.send(node, Message::AskFitness);
             context.suspect(node);
@@ -206,6 +213,13 @@ impl Amender {
             // R16: what the other replicas said is no older than the wish.
             for late in self.pending.extract_if(.., |wish| wish.deadline <= now) {
                 late.answer(context, Err(Refusal::Unknown));
+            }
+            // Under a later map, a change may need the word of others.
+            let lacks_word = |wish: &mut Wish| {
+                context.map.guarantors(&wish.change).iter().any(|node| !wish.guarantors.contains(node))
+            };
+            for wish in Vec::from_iter(self.pending.extract_if(.., lacks_word)) {
+                self.check(context, wish);
             }
             self.draft(context);
         }

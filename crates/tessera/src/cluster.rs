@@ -280,9 +280,17 @@ impl Cluster {
         self.reports_and_strangers(wanted).await.0
     }
 
-    /// For a command that cannot do without this node's answer.
-    pub async fn patient_report(&self, node: NodeId) -> Option<pb::ReportResponse> {
-        self.ask_for_reports(|other| other == node, PATIENCE).await.0.into_values().next()
+    /// The member and its namesakes that may yet speak. Any of their disks may run at any of their addresses.
+    pub fn selves(&self, node: NodeId) -> impl Iterator<Item = &Member> {
+        let name = self.map.member(node).map(|member| &member.profile.name);
+        self.present().chain(self.rejoinable()).filter(move |member| Some(&member.profile.name) == name)
+    }
+
+    /// For a command that cannot do without this node's answer. If it runs twice, one of these lives is preferred.
+    pub async fn patient_report(&self, node: NodeId, lives: &[u32]) -> Option<pb::ReportResponse> {
+        let (reports, _) =
+            self.ask_for_reports(|other| self.selves(node).any(|it| it.id == other), PATIENCE).await;
+        reports.into_values().max_by_key(|report| report.life.is_some_and(|life| lives.contains(&life)))
     }
 
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
@@ -295,8 +303,10 @@ impl Cluster {
         wanted: impl Fn(NodeId) -> bool,
         limit: Duration,
     ) -> (Reports, Strangers) {
-        let unreplaced =
-            self.rejoinable().filter(|member| self.map.member_named(&member.profile.name).is_none());
+        let namesake = |member: &Member| self.map.member_named(&member.profile.name);
+        let unreplaced = self.rejoinable().filter(|member| {
+            namesake(member).is_none_or(|it| it.profile.client_address != member.profile.client_address)
+        });
         let members: Vec<_> = self.present().chain(unreplaced).filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
         let answers =
@@ -308,6 +318,14 @@ impl Cluster {
             };
             match answer {
                 Ok(report) if has_come_back(&report) => _ = reports.insert(NodeId(report.member), report),
+                // It has set its disk aside, and its name has passed to another address.
+                Ok(report)
+                    if report.candidate
+                        && report.name == member.profile.name
+                        && namesake(member).is_some() =>
+                {
+                    _ = reports.insert(member.id, report)
+                }
                 _ if !self.map.is_present(member.id) => {}
                 Ok(report) if report.name == member.profile.name => _ = reports.insert(member.id, report),
                 Ok(report) => _ = strangers.insert(member.id, format!("it is called {}", report.name)),

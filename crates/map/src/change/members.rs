@@ -5,7 +5,10 @@ use std::sync::Arc;
 use tessera_model::{Epoch, NodeId};
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{Address, Candidate, Edit, Fate, Member, Profile, RejoinRight, Removal, Replacement, Standing};
+use crate::{
+    Address, Candidate, ClusterVersion, Edit, Fate, Member, Profile, RejoinRight, Removal, Replacement,
+    Standing,
+};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -20,7 +23,15 @@ impl Draft {
         let mut standing = Standing::Joining;
         if let Some(namesake) = namesake {
             if namesake.profile.peer_address != profile.peer_address {
-                return Err(Refusal::NameTaken(profile.name.clone()));
+                // This is no final refusal where the name has an earlier disk, which an operator may yet take back.
+                let is_there =
+                    |(former, _): &(Arc<Member>, _)| former.profile.peer_address == profile.peer_address;
+                let may_return = self.rejoinable(&profile.name).iter().any(is_there);
+                return Err(if may_return {
+                    Refusal::Outdated
+                } else {
+                    Refusal::NameTaken(profile.name.clone())
+                });
             }
             // One whose replicas have been replaced takes on a share, as it does if it returns with its disk.
             if !namesake.standing.stays() || namesake.health != crate::Health::Down {
@@ -33,7 +44,14 @@ impl Draft {
         self.map.header.last_node = id;
         for (former, rejoin_right) in self.rejoinable(&profile.name) {
             let renewed = self.renewed(rejoin_right, Replacement { node: id, incarnation: None });
-            self.lose(&former, (former.profile.peer_address == profile.peer_address).then_some(renewed));
+            let right = if former.profile.peer_address == profile.peer_address {
+                Some(renewed)
+            } else {
+                // The two can now run at once, which no member of version 7 allows for.
+                (self.map.version() >= ClusterVersion::V8)
+                    .then_some(RejoinRight { replacement: None, ..renewed })
+            };
+            self.lose(&former, right);
         }
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
         if self.map.has_removed(&profile.name) {

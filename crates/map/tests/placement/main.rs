@@ -6,6 +6,7 @@ mod changes;
 mod cluster;
 mod founding;
 mod load;
+mod needed_disks;
 mod random;
 mod stories;
 mod system_range;

@@ -121,9 +121,11 @@ impl Addresses {
 
     /// For a lost member. At their common address, its own running shows that its replacement does not.
     pub fn replacement_may_run(&self, context: &mut Context) -> bool {
-        let replacement = context.map.member_named(&listed(context).name).map(|replacement| replacement.id);
-        self.has_moved(context)
-            && replacement.is_some_and(|replacement| runs_apart_from(context, replacement, &self.peer))
+        let Some(replacement) = context.map.member_named(&listed(context).name).cloned() else {
+            return false;
+        };
+        (self.has_moved(context) || replacement.profile.peer_address != self.peer)
+            && runs_apart_from(context, replacement.id, &self.peer)
     }
 
     pub fn on_question(&self, context: &mut Context, cluster: ClusterId, asker: Address) {

@@ -118,3 +118,57 @@ fn the_folder_follows_the_members_of_the_map() {
     dev.run("node remove n4").succeeds();
     eventually("the removed node is not listed", || (listed() == Some(3)).then_some(()));
 }
+
+/// Returns its name, and that of another replica of the one range. Commands go to the third.
+fn disown_a_replica_that_is_never_refilled() -> (Dev, [String; 2]) {
+    let mut dev = Dev::start("--nodes 5 --ranges 1");
+    dev.run("settings --copy-rate 1").succeeds();
+    for number in 0..40 {
+        let value = String::from_iter((0..3000).map(|_| uuid::Uuid::now_v7().simple().to_string()));
+        dev.run(&format!("put papers/{number} {value}")).succeeds();
+    }
+    let (replicas, _) = dev.placement(&dev.ranges()[0]);
+    let [survivor, leaver, dead] = &replicas[..] else { panic!("{replicas:?}") };
+    dev.via = survivor.clone().leak();
+    dev.signal(leaver, Signal::KILL);
+    dev.run(&format!("node disown {leaver}")).succeeds();
+    (dev, [leaver.clone(), dead.clone()])
+}
+
+#[test]
+fn a_disowned_node_is_removed_only_by_force_while_a_range_needs_its_disk() {
+    let (dev, [leaver, dead]) = disown_a_replica_that_is_never_refilled();
+    dev.signal(&dead, Signal::KILL);
+    dev.wait_for_end(&dead);
+    dev.run(&format!("node remove {leaver}")).fails(4, "would have no majority without");
+    dev.run(&format!("node disown {leaver} --force")).succeeds();
+    assert!(dev.run(&format!("node remove {leaver}")).succeeds().contains("still being replaced"));
+}
+
+#[test]
+fn a_disk_comes_back_at_either_address_after_its_node_has_rejoined_at_a_new_one() {
+    for is_moved in [false, true] {
+        let (dev, [mover, dead]) = disown_a_replica_that_is_never_refilled();
+        let (listed, new_address) = (dev.node(&mover), format!("127.0.0.1:{}", crate::harness::free_ports()));
+        let start = |flags: &[&str]| {
+            let line = crate::harness::strings(&listed["argv"]);
+            crate::harness::Process::start(line[1..].iter().chain(flags).copied())
+        };
+        let empty =
+            start(&["--listen", &new_address, "--data-dir", &format!("{}/empty", dev.folder().display())]);
+        eventually("it joins", || empty.stderr().contains("a member of the cluster").then_some(()));
+        dev.signal(&dead, Signal::KILL);
+        rustix::process::kill_process(empty.pid(), Signal::KILL).unwrap();
+        drop(empty);
+
+        let _sound = start(&["--listen", &if is_moved { new_address } else { dev.text(&mover, "addr") }]);
+        eventually("the disk is taken back", || {
+            let status = dev.run("status").stdout;
+            let offer = status
+                .split('`')
+                .find_map(|it| it.strip_prefix("tessera ").filter(|it| it.contains("--set-aside")))?;
+            (dev.run(offer).code == Some(0)).then_some(())
+        });
+        eventually("the range serves", || (dev.run("get papers/0").code == Some(0)).then_some(()));
+    }
+}

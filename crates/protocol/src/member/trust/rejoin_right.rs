@@ -69,7 +69,8 @@ impl Member {
                 .filter(|rejoin_right| rejoin_right.replacement != Some(replacement))?;
             Some(Change::Renew(former, rejoin_right.since, replacement))
         };
-        self.former_selves().filter_map(renewal).collect()
+        let address = |node| map.member(node).map(|member| &member.profile.peer_address);
+        self.former_selves().filter(|&former| address(former) == address(*me)).filter_map(renewal).collect()
     }
 
     /// Those that can still come back, oldest first. Of one member's disks, only the latest counts.

@@ -1,0 +1,88 @@
+//! No change but a forced one ends the return of a disk that a range needs.
+
+use fastrand::Rng;
+use tessera_map::{Change, ClusterVersion, Map, Refusal};
+use tessera_model::NodeId;
+
+use crate::cluster::{Cluster, candidate};
+
+const LOST: NodeId = NodeId(3);
+const DEAD: NodeId = NodeId(2);
+
+fn join(map: &Map, name: &str, address: &str) -> Change {
+    let mut candidate = candidate(name, 0, 100 + map.epoch().0);
+    candidate.profile.peer_address = address.into();
+    Change::Join { candidate, vacancy: map.vacancy(name) }
+}
+
+fn removal(map: &Map, name: &str) -> Change {
+    Change::Revoke { name: name.into(), member: map.member_named(name).map(|it| it.id), removal_secret: None }
+}
+
+fn beside_a_dead_disk(map: &Map, change: &Change) -> Result<Map, Refusal> {
+    let (delta, mut results) = map.draft_knowing([change], &|node, _| node != DEAD);
+    results.remove(0).map(|()| map.advance(&delta.unwrap()).unwrap())
+}
+
+#[test]
+fn a_disk_keeps_its_right_when_its_node_joins_at_a_new_address() {
+    let mut cluster = Cluster::found(3, 3, 1, 3);
+    cluster.make(Change::Condemn(LOST));
+    cluster.make(join(&cluster.map, "n3", "elsewhere:1"));
+    assert!(cluster.map.rejoin_right(LOST).unwrap().condemned.is_some());
+    assert_eq!(cluster.map.rejoin_right(LOST).unwrap().replacement, None, "both can run at once");
+    assert_eq!(cluster.map.draft([&join(&cluster.map, "n3", "n3:1")]).1, [Err(Refusal::Outdated)]);
+}
+
+#[test]
+fn at_version_7_that_join_waits_while_the_disk_is_needed() {
+    let mut cluster = Cluster::found(3, 3, 1, 3);
+    cluster.map = cluster.map.beginning_at(ClusterVersion::V7);
+    cluster.make(Change::Condemn(LOST));
+    let change = join(&cluster.map, "n3", "elsewhere:1");
+    assert!(matches!(beside_a_dead_disk(&cluster.map, &change), Err(Refusal::Needed(..))));
+}
+
+#[test]
+fn a_node_is_not_removed_while_a_range_needs_its_earlier_disk() {
+    for has_rejoined in [false, true] {
+        let mut cluster = Cluster::found(3, 3, 1, 3);
+        cluster.join(0);
+        if has_rejoined {
+            cluster.make(Change::Drain(LOST));
+            cluster.wipe(LOST);
+        } else {
+            cluster.make(Change::Condemn(LOST));
+        }
+        let change = removal(&cluster.map, "n3");
+        assert_eq!(cluster.map.guarantors(&change)[..], [NodeId(1), DEAD]);
+        assert!(matches!(beside_a_dead_disk(&cluster.map, &change), Err(Refusal::Needed(..))));
+        cluster.make(change);
+    }
+}
+
+#[test]
+fn no_series_of_unforced_changes_ends_the_return_of_a_needed_disk() {
+    for seed in 0..300 {
+        let (mut rng, mut map) = (Rng::with_seed(seed), Cluster::found(5, 3, 2, 3).map);
+        for _ in 0..40 {
+            let (node, name) = (NodeId(rng.u32(1..=map.last_node().0)), format!("n{}", rng.u8(1..=5)));
+            let address = format!("{name}:{}", rng.u8(..2));
+            let change = match rng.u8(..7) {
+                0 => Change::Condemn(node),
+                1 => Change::Drain(node),
+                2 => Change::Remove(node),
+                3 => Change::Return(node, map.rejoin_right(node).map_or(map.epoch(), |it| it.since)),
+                4 => Change::Readdress { node, peer_address: address.into(), client_address: "".into() },
+                5 => removal(&map, &name),
+                _ => join(&map, &name, &address),
+            };
+            let Ok(next) = beside_a_dead_disk(&map, &change) else { continue };
+            for range in next.ranges() {
+                let sound = range.replicas().iter().filter(|&&node| node != DEAD && next.may_speak(node));
+                assert!(sound.count() >= 2, "seed {seed}: {change:?} has lost {range:?}");
+            }
+            map = next;
+        }
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! Its values become the flags' defaults before the command line is parsed. So the environment and the
 //! flags win over it, every value is checked by the same code wherever it came from, and a new flag
-//! needs nothing here.
+//! needs nothing here. The image's own defaults are set in the same way, before the file's.
 
 use std::ffi::OsString;
 use std::fs;
@@ -15,15 +15,41 @@ use toml::{Table, Value};
 use crate::exit::Exit;
 
 pub const VARIABLE: &str = "TESSERA_CONFIG";
+const DEFAULT_DATA_DIR: &str = "TESSERA_DEFAULT_DATA_DIR";
+/// The flags of `tessera serve` that the image gives other defaults, and the variables that have those.
+const IMAGE_DEFAULTS: [(&str, &str); 3] = [
+    ("data_dir", DEFAULT_DATA_DIR),
+    ("listen", "TESSERA_DEFAULT_LISTEN"),
+    ("log_format", "TESSERA_DEFAULT_LOG_FORMAT"),
+];
 
-/// The command, with the defaults of the file that `--config` or the environment names.
-pub fn apply(command: Command) -> Result<Command> {
+/// The command, with the defaults of the image, and of the file that `--config` or the environment names.
+pub fn apply(mut command: Command) -> Result<Command> {
+    for (id, variable) in IMAGE_DEFAULTS {
+        if let Some(value) = std::env::var_os(variable) {
+            let set = |flag: Arg| flag.required(false).default_value(value);
+            command = command.mut_subcommand("serve", |serve| serve.mut_arg(id, set));
+        }
+    }
     let Some(path) = flag(std::env::args_os()).or_else(|| std::env::var_os(VARIABLE)).map(PathBuf::from)
     else {
         return Ok(command);
     };
     with_defaults(command, &path)
         .map_err(|error| Exit::Misconfigured.because(format!("cannot use {}: {error:#}", path.display())))
+}
+
+/// A node does not begin empty while its container has a node's disk in the image's default folder.
+pub fn check_data_dir(chosen: &Path) -> Result<()> {
+    let has_disk = |folder: &Path| folder.join("current").exists();
+    match std::env::var_os(DEFAULT_DATA_DIR).map(PathBuf::from) {
+        Some(default) if has_disk(&default) && !has_disk(chosen) => Err(Exit::Misconfigured.because(format!(
+            "data-dir is {chosen}, which has no data, but {default} has; set data-dir to {default}, or mount that volume at {chosen} instead",
+            chosen = chosen.display(),
+            default = default.display()
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn flag(arguments: impl Iterator<Item = OsString>) -> Option<OsString> {

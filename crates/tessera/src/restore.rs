@@ -78,6 +78,7 @@ impl Restore {
 
     /// The cluster that an earlier run has founded, if there is one. Fails if a node has any other.
     pub async fn founded_earlier(&self, answers: &[Answer]) -> Result<Option<Map>> {
+        self.check_none_is_live(answers).await?;
         let Some(member) = answers.iter().find(|answer| answer.token.is_none()) else { return Ok(None) };
         let map = Cluster::open(std::slice::from_ref(&member.address)).await?.map;
         let earlier = map.restored().filter(|cut| cut.source == self.archive.cluster());
@@ -97,6 +98,21 @@ impl Restore {
         }
         note("the cluster was restored earlier, and keeps all that was written to it since");
         Ok(Some(map))
+    }
+
+    /// A spare node whose `join` names the archive's own cluster becomes a member, and is given replicas.
+    async fn check_none_is_live(&self, answers: &[Answer]) -> Result<()> {
+        for Answer { address, profile, .. } in answers.iter().filter(|answer| answer.token.is_none()) {
+            if Cluster::open(std::slice::from_ref(address)).await?.map.cluster() == self.archive.cluster() {
+                return Err(Exit::Refused.because(format!(
+                    "{name} is a member of the cluster that writes this archive, which needs its data folder. If it has \
+                     joined by mistake, run `tessera node drain {name}` and then `tessera node remove {name}` there. \
+                     Restore onto new nodes whose --join names only each other",
+                    name = profile.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Where ranges begin, on so many nodes. Empty if the archive suggests nothing.

@@ -173,3 +173,14 @@ fn the_drill_in_the_manual_passes_beside_transfers() {
     );
     bank.close();
 }
+
+#[test]
+fn a_member_of_the_archive_s_own_cluster_is_to_be_drained_and_not_emptied() {
+    let dev = Dev::start("--nodes 3 --ranges 1");
+    let url = format!("file://{}/archive", dev.folder().display());
+    dev.run(&format!("backup start --to {url}")).succeeds();
+    let members = ["n1", "n2", "n3"].map(|name| dev.text(name, "addr")).join(",");
+    let refused = crate::harness::tessera(&format!("init --restore {url} --addr {members}"));
+    assert!(!refused.stderr.contains("empty"), "{refused:?}");
+    refused.fails(4, "tessera node drain n");
+}

@@ -85,14 +85,15 @@ impl Restore {
         if let Some(&Restored { at, .. }) = earlier.filter(|cut| cut.at != self.at) {
             return Err(Exit::Refused.because(format!(
                 "{} has a cluster that did not begin with this cut, but with that of {}, so nothing was restored; \
-                 a restore needs nodes with empty data folders. To resume that earlier restore, give --at {at}",
+                 restore onto new nodes. To resume that earlier restore, give --at {at}",
                 member.profile.name,
                 time::show(at)
             )));
         }
         if earlier.is_none() {
             return Err(Exit::Refused.because(format!(
-                "{} has a cluster that did not begin with this cut; a restore needs nodes with empty data folders",
+                "{} has a cluster that did not begin with this cut, and which may need its data; \
+                 restore onto new nodes whose --join names only each other",
                 member.profile.name
             )));
         }

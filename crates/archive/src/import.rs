@@ -9,11 +9,14 @@ use rangemap::RangeSet;
 use tessera_model::{Cell, CellView, ClusterId, Epoch, Key, NodeId, Row, Span, Timestamp, Uuid, Version};
 
 use crate::format::block::{Digest, WriteView};
+use crate::format::name;
 use crate::read::sort::Sorter;
 use crate::{Archive, Error, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of};
 
 /// A restore can end ranges only where parts end.
 const PART_BYTES: u64 = 32 << 20;
+/// No node has this number.
+const WRITER: NodeId = NodeId(0);
 
 pub struct Import {
     options: Arc<Options>,
@@ -67,9 +70,8 @@ impl Import {
         }
         let archive = Archive::create(url, ClusterId(self.digest.sum as u64 | 1), (*self.options).clone())?;
         let at = self.newest.next();
-        let begin = |start| {
-            archive.part_writer(Origin { writer: NodeId(0), epoch: Epoch(0), map_hash: 0 }, start, at)
-        };
+        let begin =
+            |start| archive.part_writer(Origin { writer: WRITER, epoch: Epoch(0), map_hash: 0 }, start, at);
         let seal = |part: PartWriter, cell| {
             part.finish(PartEnd { cell, to: at, resumed: Timestamp(0), horizon: now })
         };
@@ -96,6 +98,14 @@ impl Import {
         // Nothing can be restored until this is there.
         upload.begin(&archive, seal(begin(outcomes.start), outcomes.end)?)?;
         upload.wait().map(|()| at)
+    }
+}
+
+impl Archive {
+    /// Whether an import wrote it, so that no cluster stands behind it.
+    pub fn is_import(&self) -> Result<bool> {
+        let listed = self.wait(self.bucket.list(name::BASES, "0"))?;
+        Ok(listed.iter().filter_map(|it| name::parse(&it.name)).any(|name| name.writer == Some(WRITER)))
     }
 }
 

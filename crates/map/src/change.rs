@@ -162,7 +162,7 @@ pub enum Refusal {
     Unknown,
     #[error("range {0} would have no majority without {1}; bring its other replicas back first")]
     Needed(RangeId, String),
-    #[error("the name {0} was removed under TLS, and is never used again; choose another name")]
+    #[error("the name {0} was revoked, or removed under TLS and is never used again; choose another name")]
     NameSpent(String),
     #[error(
         "range {1} is not the right neighbour of range {0}; `tessera status` lists the ranges as they are now"

@@ -25,6 +25,11 @@ impl Revoked {
         self.0.is_empty()
     }
 
+    #[must_use]
+    pub fn with(&self, others: &Self) -> Self {
+        Self(Arc::new(&*self.0 | &*others.0))
+    }
+
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(String::as_str)
     }
@@ -33,6 +38,11 @@ impl Revoked {
 impl Map {
     pub fn revoked(&self) -> &Revoked {
         &self.header.extension.revoked
+    }
+
+    /// Whether a node's certificate with this name is void. Only a removal does that to a node that the map knows.
+    pub fn shuts_out_node(&self, name: &str) -> bool {
+        self.has_removed(name) || self.revoked().contains(name) && !self.can_remove(name)
     }
 
     /// The first map of a cluster that takes this list over from another.

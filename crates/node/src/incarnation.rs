@@ -40,6 +40,7 @@ impl Process {
                 _ => {}
             }
         }
+        self.revoked.sync();
         debug!(totals = ?self.meters.iter().collect::<Vec<_>>());
         info!("stopped");
         Ok(())
@@ -69,6 +70,7 @@ impl Process {
 
     fn set_aside(&self, reason: &str, note: Option<Shelved>) -> Result<(), Error> {
         self.publish(None);
+        self.revoked.sync();
         let place = self.folder.set_aside(note, &|error| self.waits_out(error))?;
         self.meters.add(Meter::DisksSetAside, 1);
         error!(
@@ -115,10 +117,13 @@ impl Process {
 
         // Before any envelope or call is let in, so that none is checked against no map.
         self.publish(node.map());
+        if node.map().is_none() {
+            self.revoked.go_without_map();
+        }
         thread::scope(|scope| {
             let _watch = self.watch_headroom(scope, &disk.store)?;
             let threads = DiskThreads::new(scope, &disk, resources, &self.inbox, &self.meters);
-            let restore = Restore::new(scope, &self.options, &disk.store, &node)?;
+            let restore = Restore::new(scope, &self.options, &self.revoked, &disk.store, &node)?;
             self.inbox.open();
             let end = Driver::new(self, threads, restore, anchor, node, clock).run();
             self.inbox.close();

@@ -10,7 +10,7 @@ use tracing::{debug, info, warn};
 use crate::folder::DataFolder;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
-use crate::{Archiver, Meters, Options};
+use crate::{Archiver, Meters, Options, RevokedNames};
 
 pub struct Process {
     /// Comes first, so that its threads end before the runtime does.
@@ -21,6 +21,7 @@ pub struct Process {
     pub folder: DataFolder,
     pub inbox: Arc<Inbox>,
     pub map: watch::Sender<Option<Map>>,
+    pub revoked: Arc<RevokedNames>,
     pub meters: Arc<Meters>,
     pub archiver: Arc<Archiver>,
 }
@@ -28,6 +29,7 @@ pub struct Process {
 impl Process {
     /// Tells the rest of the process of a new map, or that there is none any more.
     pub fn publish(&self, map: Option<&Map>) {
+        map.inspect(|map| self.revoked.follow(map));
         self.peers.set_map(map);
         let previous = self.map.send_replace(map.cloned());
         let Some(map) = map else { return };

@@ -85,7 +85,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn callers_who_stay_and_callers_who_hang_up_order_one_report_between_them() {
         let inbox = Arc::new(Inbox::new(&Limits::default()));
-        let node = Handle::new(inbox.clone(), watch::channel(None).1, Arc::default(), Arc::default());
+        let revoked = crate::RevokedNames::read(tempfile::tempdir().unwrap().path()).into();
+        let node =
+            Handle::new(inbox.clone(), watch::channel(None).1, revoked, Arc::default(), Arc::default());
         inbox.open();
         for _ in 0..100 {
             assert!(timeout(Duration::from_millis(1), node.report()).await.is_err());

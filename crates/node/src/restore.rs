@@ -18,12 +18,14 @@ use tessera_store::Store;
 use self::loader::Loader;
 use crate::error::Fault;
 use crate::workers::Workers;
-use crate::{Error, Options, ShippingError};
+use crate::{Error, Options, RevokedNames, ShippingError};
 
 /// It has no `Debug`, since a URL that is not valid may hold keys.
 #[derive(PartialEq)]
 pub struct LoadOrder {
     pub url: String,
+    /// The name in the certificate of whoever gave it.
+    pub admin: Option<String>,
     /// As the map's settings will say.
     pub is_development: bool,
     pub cut: Restored,
@@ -49,8 +51,12 @@ pub struct LoadStatus {
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
-    #[error("it has a cluster already; a restore needs nodes with empty data folders")]
+    #[error(
+        "it has joined a cluster, which may need its data; restore onto nodes whose --join names only each other"
+    )]
     HasCluster,
+    #[error("the archive's cluster has revoked {0}; use another admin's certificate")]
+    Revoked(String),
     #[error(transparent)]
     Archive(#[from] ShippingError),
     #[error("its disk has no room for its share of the rows; give it more, or restore onto more nodes")]
@@ -98,12 +104,14 @@ impl<'scope, 'env> Restore<'scope, 'env> {
     pub(crate) fn new(
         scope: &'scope Scope<'scope, 'env>,
         options: &'env Options,
+        revoked: &'env RevokedNames,
         store: &'env Store,
         node: &Node,
     ) -> Result<Self, Fault> {
         let left = node.candidate().map_or(Ok(vec![]), |_| store.staged_copies());
         let left = left.map_err(|error| Fault::of_store("listing the staged copies", error))?;
-        let (offered, loader) = ((!left.is_empty()).then(Vec::new), Loader::new(options, store, left));
+        let (offered, loader) =
+            ((!left.is_empty()).then(Vec::new), Loader::new(options, revoked, store, left));
         let work = move |jobs: Vec<Job>| jobs.into_iter().for_each(|job| loader.run(job));
         Ok(Self { thread: Workers::in_order(scope, "restore", 1, work), load: None, offered })
     }

@@ -40,8 +40,11 @@ pub fn restrict(pages: Router, privilege: Privilege, node: Handle) -> Router {
                 let page = tokio::spawn(async move { (next.run(request).await, turn).0 });
                 return page.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response());
             };
-            let is_anonymous = denied.code() == Code::Unauthenticated;
-            let code = if is_anonymous { StatusCode::UNAUTHORIZED } else { StatusCode::FORBIDDEN };
+            let code = match denied.code() {
+                Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+                Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+                _ => StatusCode::FORBIDDEN,
+            };
             (code, format!("{}\n", denied.message())).into_response()
         }
     }))

@@ -62,7 +62,7 @@ impl Ingress {
                 match ingress.stop.run_until_cancelled(ingress.identify(stream, port, from, account)).await {
                     Some(Ok((socket, caller))) => tokio::select! {
                         biased;
-                        () = caller.outdated(&ingress.revocations) => {}
+                        () = caller.outdated() => {}
                         () = converse(socket, caller.clone()) => {}
                     },
                     Some(Err(reason)) => warn_of_handshake(&mut next_warning.lock(), port, from, &reason),

@@ -9,6 +9,7 @@ pub const BASES: &str = "bases";
 
 pub struct Parsed {
     pub to: Timestamp,
+    pub writer: Option<NodeId>,
     pub head_bytes: u64,
     pub hash: u128,
 }
@@ -28,7 +29,8 @@ pub fn object(folder: &str, to: Timestamp, writer: NodeId, head: &[u8]) -> Strin
 
 pub fn parse(name: &str) -> Option<Parsed> {
     let fields: Vec<_> = name.rsplit('/').next()?.split('-').collect();
-    let [to, _writer, head_bytes, hash] = fields[..] else { return None };
+    let [to, writer, head_bytes, hash] = fields[..] else { return None };
     let hash = u128::from_str_radix(hash, 16).ok()?;
-    Some(Parsed { to: Timestamp(to.parse().ok()?), head_bytes: head_bytes.parse().ok()?, hash })
+    let writer = writer.parse().ok().map(NodeId);
+    Some(Parsed { to: Timestamp(to.parse().ok()?), writer, head_bytes: head_bytes.parse().ok()?, hash })
 }

@@ -17,7 +17,9 @@ impl Draft {
         if self.map.vacancy(&profile.name) != vacancy || self.map.members().any(|m| m.token == *token) {
             return Err(Refusal::Outdated);
         }
-        if self.map.removed_names.get(&profile.name).is_some_and(|removal| removal.removal_secret.is_some()) {
+        let removal = self.map.removed_names.get(&profile.name);
+        if removal.map_or(self.map.shuts_out_node(&profile.name), |removal| removal.removal_secret.is_some())
+        {
             return Err(Refusal::NameSpent(profile.name.clone()));
         }
         let mut standing = Standing::Joining;

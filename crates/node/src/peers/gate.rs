@@ -21,7 +21,7 @@ use super::Recipient;
 pub enum Refusal {
     #[error("the certificate of {0} is not a node's; check that peer and client ports differ")]
     NotANode(Identity),
-    #[error("it has the certificate of {0}, which was removed from the cluster")]
+    #[error("it has the certificate of {0}, which was removed from the cluster or revoked")]
     Removed(String),
     #[error("it has the certificate of {0}, and spoke as another node")]
     Forged(String),
@@ -129,7 +129,7 @@ impl Gate {
 
 impl Known {
     fn check(&self, name: &str) -> Result<(), Refusal> {
-        let is_removed = self.map.iter().chain(&self.former).any(|map| map.has_removed(name));
+        let is_removed = self.map.iter().chain(&self.former).any(|map| map.shuts_out_node(name));
         if is_removed { Err(Refusal::Removed(name.into())) } else { Ok(()) }
     }
 }

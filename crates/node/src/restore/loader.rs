@@ -19,7 +19,7 @@ use tessera_protocol::disk::BulkWork;
 use tessera_store::Store;
 
 use super::{Job, Load, LoadError, RangeToLoad};
-use crate::{Error, Options, ShippingError, threads};
+use crate::{ArchivedSettings, Error, Options, RevokedNames, ShippingError, threads};
 
 /// Each takes two cores, and about 100 MB while it sorts slices.
 const RANGES_MAX: usize = 4;
@@ -32,6 +32,7 @@ const WAKE_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Loader<'a> {
     options: &'a Options,
+    revoked: &'a RevokedNames,
     store: &'a Store,
     /// All that may be on the disk, with the hashes of those that are known to be sealed and sound.
     staged: Mutex<BTreeMap<CopyId, Option<CopyHash>>>,
@@ -45,8 +46,13 @@ struct Batch {
 }
 
 impl<'a> Loader<'a> {
-    pub fn new(options: &'a Options, store: &'a Store, left: Vec<CopyId>) -> Self {
-        Self { options, store, staged: Mutex::new(left.into_iter().map(|copy| (copy, None)).collect()) }
+    pub fn new(options: &'a Options, revoked: &'a RevokedNames, store: &'a Store, left: Vec<CopyId>) -> Self {
+        Self {
+            options,
+            revoked,
+            store,
+            staged: Mutex::new(left.into_iter().map(|copy| (copy, None)).collect()),
+        }
     }
 
     pub fn run(&self, job: Job) {
@@ -92,9 +98,19 @@ impl<'a> Loader<'a> {
     fn open(&self, load: &Arc<Load>) -> Result<Archive, LoadError> {
         let (access, scratch) = (self.options.resources.archives.clone(), self.options.data_dir.clone());
         let ((sender, opened), shared) = (mpsc::sync_channel(1), load.clone());
-        threads::spawn("restore-read", move || drop(sender.send(access.open_source(&shared.order, scratch))))
-            .map_err(Error::Thread)?;
-        Ok(load.receive(&opened)??)
+        let open = move || -> Result<_, ShippingError> {
+            let archive = access.open_source(&shared.order, scratch)?;
+            Ok((ArchivedSettings::read(&archive)?, archive))
+        };
+        threads::spawn("restore-read", move || drop(sender.send(open()))).map_err(Error::Thread)?;
+        let (settings, archive) = load.receive(&opened)??;
+        let settings = settings.filter(|_| !self.options.resources.archives.has_own_authority);
+        let revoked = settings.map(|settings| settings.revoked).unwrap_or_default();
+        if let Some(admin) = load.order.admin.as_ref().filter(|admin| revoked.contains(admin)) {
+            return Err(LoadError::Revoked(admin.clone()));
+        }
+        self.revoked.adopt(&revoked);
+        Ok(archive)
     }
 
     fn load_range(&self, load: &Load, archive: &Archive, range: &RangeToLoad) -> Result<(), LoadError> {

@@ -21,6 +21,8 @@ pub struct ArchiveAccess {
     pub accepted: Vec<Location>,
     /// As in [`Options`].
     pub uses_machine_role: bool,
+    /// As under `tessera dev`. The names that an archive's cluster has revoked then mean nothing here.
+    pub has_own_authority: bool,
 }
 
 #[derive(Debug, thiserror::Error)]

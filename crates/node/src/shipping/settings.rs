@@ -29,8 +29,17 @@ pub struct ArchivedSettings {
 impl ArchivedSettings {
     /// The newest, whatever time is restored, so that no removed node comes back. An import has none.
     pub fn read(archive: &Archive) -> tessera_archive::Result<Option<Self>> {
-        let decode = |note| archive.decoded_note(note, |content| serde_json::from_slice(content).ok());
-        archive.notes(NoteKind::Settings)?.pop().map(decode).transpose()
+        Ok(Self::read_after(archive, None)?.map(|(_, settings)| settings))
+    }
+
+    /// The newest with its note's number, if that is above this one.
+    pub fn read_after(
+        archive: &Archive,
+        number: Option<u64>,
+    ) -> tessera_archive::Result<Option<(u64, Self)>> {
+        let newest = archive.notes(NoteKind::Settings)?.pop();
+        let Some(note) = newest.filter(|note| Some(note.number) > number) else { return Ok(None) };
+        Ok(Some((note.number, archive.decoded_note(note, |content| serde_json::from_slice(content).ok())?)))
     }
 }
 

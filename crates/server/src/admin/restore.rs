@@ -8,8 +8,12 @@ use tessera_model::{ClusterId, CopyId, Key, Span, Timestamp};
 use tessera_node::{Handle, LoadOrder, LoadStatus, RangeToLoad};
 use tonic::Status;
 
-pub async fn load(node: &Handle, request: pb::LoadRequest) -> Result<pb::LoadResponse, Status> {
-    match node.load(order(request)?).await.map_err(super::not_running)? {
+pub async fn load(
+    node: &Handle,
+    admin: Option<String>,
+    request: pb::LoadRequest,
+) -> Result<pb::LoadResponse, Status> {
+    match node.load(order(admin, request)?).await.map_err(super::not_running)? {
         Ok(LoadStatus { token, ranges, bytes }) => {
             Ok(pb::LoadResponse { candidate_token: token, ranges: ranges as u64, bytes })
         }
@@ -18,7 +22,7 @@ pub async fn load(node: &Handle, request: pb::LoadRequest) -> Result<pb::LoadRes
     }
 }
 
-fn order(request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
+fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
     let pb::LoadRequest { url, source, at, horizon, development, ranges } = request;
     let (mut covered, mut copies) = (Span::data().start, BTreeSet::new());
     let range = |pb::RangeToLoad { start, end, plan, fingerprint }| {
@@ -33,5 +37,5 @@ fn order(request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
         Invalid::new("ranges", "must be in order and apart, each with a plan and a fingerprint of its own")
     })?;
     let cut = Restored { source: ClusterId(source), at: Timestamp(at), horizon: Timestamp(horizon) };
-    Ok(LoadOrder { url, is_development: development, cut, ranges })
+    Ok(LoadOrder { url, admin, is_development: development, cut, ranges })
 }

@@ -4,17 +4,14 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde_json::json;
-use tessera_api::pb;
+use tessera_access::{Role, Tls};
 use tessera_api::pb::change_request::Change;
 
 use crate::cluster::Cluster;
 use crate::common::Common;
+use crate::confirmation::unconfirmed;
 use crate::exit::Exit;
 use crate::output::{note, some_of};
-
-/// How long a node may wait for the new map before it answers, and how often it is asked.
-const WAIT_MS: u32 = 500;
-const ROUNDS: usize = 4;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -44,7 +41,11 @@ pub async fn run(Args { name, undo, force }: Args, authority: &Path, common: &Co
             some_of(&unconfirmed)
         ));
     }
-    let state = if undo { "accepted" } else { "revoked; give its successor another name" };
+    let state = match undo {
+        true => "accepted",
+        false if cluster.map.can_remove(&name) => "revoked, except for those of the node with that name",
+        false => "revoked; give its successor another name",
+    };
     common.print(
         json!({"name": name, "revoked": !undo, "epoch": cluster.map.epoch(), "unconfirmed": unconfirmed}),
         format_args!("the certificates of {name} are {state}"),
@@ -60,23 +61,12 @@ fn check_name(cluster: &Cluster, authority: &Path, name: &str) -> Result<()> {
         format!("{name} looks like a path, and not like the name in a certificate")
     } else if authority.join("ca.key").exists() && !authority.join(name).exists() {
         format!("{} has no certificate for {name}", authority.display())
+    } else if Tls::load(authority.join(name)).is_ok_and(|tls| tls.identity().role == Role::Feed) {
+        format!("{name} is a feed server, whose key consumers trust until the authority is replaced")
     } else {
         return Ok(());
     };
     Err(Exit::Refused.because(format!("{doubt}; if a client does have this name, add --force")))
-}
-
-/// The nodes that do not show a map as new as the command's.
-async fn unconfirmed(cluster: &Cluster) -> Vec<String> {
-    let epoch = cluster.map.epoch().0;
-    let request = pb::StatusRequest { known_epoch: epoch, wait_ms: WAIT_MS };
-    let mut behind = Vec::from_iter(cluster.present());
-    for _ in 0..ROUNDS {
-        let is_behind = |node| behind.iter().any(|member| member.id == node);
-        let answers = cluster.survey(is_behind, async |admin| admin.status(request).await).await;
-        behind.retain(|member| answers.get(&member.id).is_none_or(|answer| answer.epoch < epoch));
-    }
-    behind.iter().map(|member| member.profile.name.clone()).collect()
 }
 
 pub async fn list(common: &Common) -> Result<()> {

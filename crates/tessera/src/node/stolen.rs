@@ -36,8 +36,12 @@ pub async fn remove(cluster: &mut Cluster, name: &str, common: &Common) -> Resul
             "--stolen needs a cluster with TLS; without it, whoever reaches the port for peers counts as a node",
         ));
     }
-    if !cluster.map.has_removed(name) {
+    if cluster.map.can_remove(name) {
         revoke(cluster, name).await?;
+    } else if !cluster.map.has_removed(name) {
+        return Err(Exit::Refused.because(format!(
+            "there is no node {name}; `tessera cert revoke {name}` shuts out a key that was never a member's"
+        )));
     }
     // The exit code of a step would say that nothing has changed.
     let disowned = disown_the_unaware(cluster).await.map_err(|error| {

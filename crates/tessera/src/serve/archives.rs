@@ -4,6 +4,7 @@ use anyhow::Result;
 use tessera_node::ArchiveAccess;
 
 use crate::exit::Exit;
+use crate::signals::STARTED_BY_DEV;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Backup")]
@@ -23,6 +24,7 @@ impl Archives {
         let accepted: Result<_, _> = urls.map(|url| url.parse()).collect();
         let accepted =
             accepted.map_err(|error| Exit::Misconfigured.because(format!("--archives: {error}")))?;
-        Ok(ArchiveAccess { accepted, uses_machine_role: self.machine_role })
+        let has_own_authority = std::env::var_os(STARTED_BY_DEV).is_some();
+        Ok(ArchiveAccess { accepted, uses_machine_role: self.machine_role, has_own_authority })
     }
 }

@@ -1,5 +1,7 @@
 //! `tessera cert revoke`, at nodes and at the feed's server.
 
+mod without_a_map;
+
 use std::io::{Read, Write};
 use std::time::Duration;
 
@@ -92,6 +94,8 @@ fn slips_are_refused_and_an_admin_is_always_left() {
     dev.run("cert revoke n2").fails(4, "node remove");
     dev.run("cert revoke certs/wallet").fails(4, "looks like a path");
     dev.run(&format!("cert revoke walet --dir {}", dev.certs("").display())).fails(4, "no certificate");
+    dev.certify("feed feed1 --host 127.0.0.1");
+    dev.run(&format!("cert revoke feed1 --dir {}", dev.certs("").display())).fails(4, "is a feed server");
     dev.run("cert revoke wallet --undo").fails(4, "is not revoked");
     dev.run_as("n2", "cert revoke alice").fails(8, "may not change");
     assert_eq!(dev.json("cert revoked")["revoked"], json!([]));
@@ -101,6 +105,24 @@ fn slips_are_refused_and_an_admin_is_always_left() {
     assert!(ask_over_tls(&dev, "http", Some("alice"), "/picture.json").unwrap().starts_with("HTTP/1.1 403"));
     dev.run("cert revoke n2 --force").succeeds();
     dev.run_as("n2", "status").succeeds();
+}
+
+#[test]
+fn a_revoked_key_of_a_node_that_is_no_member_cannot_join() {
+    let dev = start();
+    dev.certify("node old1 --host 127.0.0.1");
+    dev.run("node remove old1 --stolen").fails(4, "tessera cert revoke old1");
+    dev.run("cert revoke old1").succeeds();
+    dev.run_as("old1", "status").fails(8, "its certificate is void");
+    let (root, port, seed) = (dev.folder().display(), free_ports(), dev.text("n1", "peer"));
+    let line = format!(
+        "serve --name old1 --data-dir {root}/old1 --listen 127.0.0.1:{port} --join {seed} --certs {root}/certs/old1"
+    );
+    let _node = Process::start(line.split(' '));
+    dev.wait_for_log("n1", "the certificate of old1, which was removed from the cluster or revoked");
+    assert!(!dev.run("status").succeeds().contains("old1"));
+    dev.run("cert revoke old1 --undo").succeeds();
+    eventually("it joins", || dev.run("status").succeeds().contains("old1").then_some(()));
 }
 
 #[test]

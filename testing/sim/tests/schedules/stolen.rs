@@ -151,3 +151,19 @@ fn a_member_that_was_given_up_ends_no_other_node() {
     cluster.deliver(parcel);
     assert!(serves(&mut cluster, 1));
 }
+
+#[test]
+fn a_member_confirms_a_revocation_only_once_that_outlasts_a_power_cut() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(FORGETTING);
+    cluster.stall_journal(4, ms(100));
+    cluster
+        .propose(OPERATOR, Change::RevokeClient { name: "bob".into(), by: "alice".into(), is_revoked: true });
+    cluster.run_until(|cluster| cluster.map().revoked().contains("bob"));
+    let map = cluster.map().clone();
+    cluster.run_until(|cluster| confirms(cluster, NodeId(4), &map));
+    cluster.isolate(&[4]);
+    cluster.crash(4);
+    cluster.start(4);
+    assert!(cluster.node(4).map().unwrap().revoked().contains("bob"), "it has lost what it confirmed");
+}

@@ -178,7 +178,7 @@ fn sum(removal_secrets: impl Iterator<Item = u64>) -> u64 {
 
 /// Confirming a removal.
 impl Member {
-    /// For a map that has just removed a node, or given up a disk.
+    /// For a map that has just removed a node, given up a disk, or changed who is revoked.
     pub(in crate::member) fn sync_map(&mut self) {
         self.lineage.shut_out_in = self.context.journal.tip();
         self.context.journal.hurry();

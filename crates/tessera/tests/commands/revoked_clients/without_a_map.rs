@@ -1,0 +1,131 @@
+//! Revoked callers at a process that has no map: a node that is starting or empty, and the feed's server.
+
+use std::fs;
+
+use tempfile::NamedTempFile;
+use tessera_api::pb::feed_client::FeedClient;
+use tonic::Code;
+
+use super::*;
+use crate::harness::{preload, strings};
+
+fn revoke_everywhere(dev: &Dev, name: &str) {
+    eventually("all confirm", || {
+        (dev.json(&format!("cert revoke {name}"))["unconfirmed"] == json!([])).then_some(())
+    });
+}
+
+/// Waits for n1 to listen.
+fn metrics(dev: &Dev, holder: &str) -> String {
+    eventually("n1 listens", || std::net::TcpStream::connect(dev.text("n1", "http")).ok());
+    ask_over_tls(dev, "http", Some(holder), "/metrics").unwrap()
+}
+
+async fn write(dev: &Dev, holder: &str) -> Code {
+    let tls = Tls::load(dev.certs(holder)).unwrap();
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), Some(&tls)).unwrap());
+    let id =
+        pb::RequestId { uuid: uuid::Uuid::now_v7().as_bytes().to_vec().into(), home_key: "acct/1".into() };
+    store.get_outcome(pb::GetOutcomeRequest { id: Some(id), ..Default::default() }).await.unwrap_err().code()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_reading_its_disk_serves_no_revoked_caller() {
+    let mut dev = start();
+    revoke_everywhere(&dev, "alice");
+    revoke_everywhere(&dev, "wallet");
+    dev.stop();
+    let (library, listed) = (preload("held_start", dev.folder()), dev.node("n1"));
+    let start_held = || {
+        let hold = NamedTempFile::new().unwrap();
+        let variables = [("LD_PRELOAD", &*library), ("HELD_START", hold.path().to_str().unwrap())];
+        let node = Process::start_with(strings(&listed["argv"]).into_iter().skip(1), &variables);
+        (hold, node)
+    };
+
+    let held = start_held();
+    assert!(metrics(&dev, "admin").starts_with("HTTP/1.1 200"));
+    assert!(metrics(&dev, "wallet").contains(REVOKED));
+    dev.run_as("alice", "backup stop").fails(8, "are revoked");
+    assert_eq!(write(&dev, "wallet").await, Code::PermissionDenied);
+    assert_eq!(write(&dev, "admin").await, Code::Unavailable);
+    assert!(!held.1.stderr().contains("starting on this data folder"));
+    drop(held);
+
+    // As in a folder of an earlier release.
+    fs::remove_file(dev.folder().join("n1/data/REVOKED")).unwrap();
+    let _held = start_held();
+    assert!(metrics(&dev, "wallet").starts_with("HTTP/1.1 503"));
+}
+
+#[test]
+fn a_node_that_has_set_its_disk_aside_still_knows_who_is_revoked() {
+    let mut dev = start();
+    revoke_everywhere(&dev, "alice");
+    dev.stop();
+    fs::remove_dir_all(dev.folder().join("n1/data/current/journal")).unwrap();
+    let node = dev.start_again("n1");
+    eventually("n1 is empty", || node.stderr().contains("waiting for a place").then_some(()));
+    assert!(metrics(&dev, "admin").starts_with("HTTP/1.1 200"));
+    dev.run_as("alice", "status").fails(8, "are revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_loads_no_archive_for_an_admin_whom_that_has_revoked() {
+    let dev = start();
+    let (root, address) = (dev.folder().display(), format!("127.0.0.1:{}", free_ports()));
+    let url = format!("file://{root}/archive");
+    revoke_everywhere(&dev, "alice");
+    dev.run(&format!("backup start --to {url}")).succeeds();
+    dev.certify("node m1 --host 127.0.0.1");
+    let line = format!(
+        "serve --name m1 --data-dir {root}/m1 --listen {address} --archives {url} --certs {root}/certs/m1"
+    );
+    let node = Process::start(line.split(' '));
+    eventually("m1 is empty", || node.stderr().contains("waiting for a place").then_some(()));
+
+    let admin = |address: &str, holder| {
+        tessera_client::admin(address, Tls::load(dev.certs(holder)).ok().as_ref()).unwrap()
+    };
+    let source = admin(&dev.address(), "admin")
+        .routing(pb::RoutingRequest::default())
+        .await
+        .unwrap()
+        .get_ref()
+        .cluster;
+    for development in [false, true] {
+        let order = pb::LoadRequest { url: url.clone(), source, development, ..Default::default() };
+        let mut alice = admin(&address, "alice");
+        let refusal = async {
+            while !alice.load(order.clone()).await.is_err_and(|it| it.message().contains("has revoked alice"))
+            {
+            }
+        };
+        timeout(PATIENCE, refusal).await.unwrap();
+    }
+    assert!(!node.stderr().contains("loading rows"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_feed_s_server_serves_nobody_until_its_archive_says_who_is_revoked() {
+    let mut dev = start();
+    let root = dev.folder().display().to_string();
+    dev.certify("feed feed1 --host 127.0.0.1");
+    revoke_everywhere(&dev, "wallet");
+    dev.run(&format!("backup start --to file://{root}/archive")).succeeds();
+    dev.stop();
+    let (notes, away) = (format!("{root}/archive/notes/settings"), format!("{root}/away"));
+    fs::rename(&notes, &away).unwrap();
+    let (_server, address) =
+        serve(&format!("feed serve --from file://{root}/archive --certs {root}/certs/feed1"));
+    let follow = async |holder| {
+        let tls = Tls::load(dev.certs(holder)).unwrap();
+        let mut feed = FeedClient::new(tessera_client::channel(&address, Some(&tls)).unwrap());
+        let request = pb::FollowRequest { prefixes: vec!["acct/".into()], ..Default::default() };
+        feed.follow(request).await.map_or_else(|status| status.code(), |_| Code::Ok)
+    };
+    assert_eq!(follow("wallet").await, Code::Unavailable);
+    fs::rename(away, notes).unwrap();
+    timeout(PATIENCE, async { while follow("admin").await != Code::Ok {} }).await.unwrap();
+    assert_eq!(follow("wallet").await, Code::PermissionDenied);
+}

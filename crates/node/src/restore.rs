@@ -57,6 +57,11 @@ pub enum LoadError {
     HasCluster,
     #[error("the archive's cluster has revoked {0}; use another admin's certificate")]
     Revoked(String),
+    #[error(
+        "the archive has lost its notes/settings, which say whose certificates are revoked. If its cluster runs, \
+         `tessera backup now` stores them again. Otherwise export its rows, restore an import of those, and revoke the names anew"
+    )]
+    RevokedUnknown,
     #[error(transparent)]
     Archive(#[from] ShippingError),
     #[error("its disk has no room for its share of the rows; give it more, or restore onto more nodes")]

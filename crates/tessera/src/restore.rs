@@ -13,7 +13,7 @@ use anyhow::Result;
 use tessera_archive::{Archive, Error, Location, Planned, despite_deletions};
 use tessera_map::{Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
-use tessera_node::ArchivedSettings;
+use tessera_node::{ArchivedSettings, LoadError};
 
 use crate::backup::{Access, Counts, newest, time};
 use crate::certificate;
@@ -48,6 +48,8 @@ pub struct Restore {
     at: Timestamp,
     /// An import has none.
     archived: Option<ArchivedSettings>,
+    /// It has none, and is no import.
+    lacks_settings: bool,
 }
 
 impl Args {
@@ -62,10 +64,11 @@ impl Args {
             let archive = counts.watch(Archive::open(&url, access.options())?).clone();
             let (at, archived) =
                 (chosen.map_or_else(|| newest(&archive), Ok)?, ArchivedSettings::read(&archive)?);
+            let lacks_settings = archived.is_none() && !archive.is_import()?;
             if archived.is_none() {
                 note("the archive has no settings, as after an import, so the cluster gets the usual ones");
             }
-            Ok(Some(Restore { url, archive, at, archived }))
+            Ok(Some(Restore { url, archive, at, archived, lacks_settings }))
         });
         open.await
     }
@@ -141,6 +144,9 @@ impl Restore {
 
     /// The clients that it shuts out.
     fn revoked(&self, draft: &Map) -> Result<Revoked> {
+        if self.lacks_settings && certificate::tls().is_some() && !draft.settings().development {
+            return Err(Exit::Refused.because(LoadError::RevokedUnknown.to_string()));
+        }
         let archived = self.archived.as_ref().filter(|_| !draft.settings().development);
         let revoked = archived.map(|archived| archived.revoked.clone()).unwrap_or_default();
         match certificate::tls().map(|tls| tls.identity().name) {

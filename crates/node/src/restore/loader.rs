@@ -100,13 +100,17 @@ impl<'a> Loader<'a> {
         let ((sender, opened), shared) = (mpsc::sync_channel(1), load.clone());
         let open = move || -> Result<_, ShippingError> {
             let archive = access.open_source(&shared.order, scratch)?;
-            Ok((ArchivedSettings::read(&archive)?, archive))
+            Ok((ArchivedSettings::revoked_in(&archive)?, archive))
         };
         threads::spawn("restore-read", move || drop(sender.send(open()))).map_err(Error::Thread)?;
-        let (settings, archive) = load.receive(&opened)??;
-        let settings = settings.filter(|_| !self.options.resources.archives.has_own_authority);
-        let revoked = settings.map(|settings| settings.revoked).unwrap_or_default();
-        if let Some(admin) = load.order.admin.as_ref().filter(|admin| revoked.contains(admin)) {
+        let (revoked, archive) = load.receive(&opened)??;
+        let Some(admin) =
+            load.order.admin.as_ref().filter(|_| !self.options.resources.archives.has_own_authority)
+        else {
+            return Ok(archive);
+        };
+        let revoked = revoked.ok_or(LoadError::RevokedUnknown)?;
+        if revoked.contains(admin) {
             return Err(LoadError::Revoked(admin.clone()));
         }
         self.revoked.adopt(&revoked);

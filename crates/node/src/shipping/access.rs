@@ -8,6 +8,7 @@ use tessera_map::{ClusterVersion, Destination, Map};
 use tessera_model::Timestamp;
 use tessera_protocol::disk::is_outcome_row;
 
+use super::settings::SettingsNote;
 use crate::LoadOrder;
 
 /// The period of a new archive, in ticks.
@@ -94,7 +95,8 @@ impl ArchiveAccess {
         probe.run(&url, map.cluster(), options)?.then_some(()).ok_or(ShippingError::NotShared(url))
     }
 
-    /// Opens the archive afresh, as a restore does, and fails unless it has this cut. If it `closes`, it notes that there.
+    /// Opens the archive afresh, as a restore does, brings its settings up to date, and fails unless it has this cut.
+    /// If it `closes`, it notes that there.
     pub fn confirm(
         &self,
         map: &Map,
@@ -103,6 +105,7 @@ impl ArchiveAccess {
         closes: bool,
     ) -> Result<(), ShippingError> {
         let archive = self.open(map, to)?;
+        SettingsNote::default().check(&archive, map)?;
         archive.confirm(&[tessera_model::Span::data()], at).map_err(ShippingError::Unrestorable)?;
         if closes && map.version() >= ClusterVersion::V9 {
             archive.put_note(NoteKind::Closed, at.0, &[])?;

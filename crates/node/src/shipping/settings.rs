@@ -32,6 +32,14 @@ impl ArchivedSettings {
         Ok(Self::read_after(archive, None)?.map(|(_, settings)| settings))
     }
 
+    /// `None` if that is unknown, since the archive's cluster has yet to store its settings, or they have gone.
+    pub(crate) fn revoked_in(archive: &Archive) -> tessera_archive::Result<Option<Revoked>> {
+        match Self::read(archive)? {
+            Some(settings) => Ok(Some(settings.revoked)),
+            None => Ok(archive.is_import()?.then(Revoked::default)),
+        }
+    }
+
     /// The newest with its note's number, if that is above this one.
     pub fn read_after(
         archive: &Archive,

@@ -1,5 +1,6 @@
 //! Has a node look in the archive for a cut, as a restore would. The nodes' reports tell only what they once stored.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,6 +16,7 @@ use crate::output::note;
 
 /// For one node. It doubles whenever none has answered, since a large archive takes long.
 const PATIENCE: Duration = Duration::from_secs(30);
+const MAP_WAIT_MS: u32 = 2000;
 
 /// The time of a cut that has all that was answered so far, and that was found in the archive.
 pub async fn wait_until_confirmed(cluster: &mut Cluster, new_base: bool) -> Result<Timestamp> {
@@ -53,6 +55,7 @@ pub fn in_contract(to: &Destination) -> pb::Archive {
 }
 
 /// Asks up to three nodes in turn, first those that reach the archive, until one can tell.
+/// That node also stores the settings and the revoked names, so it must have the newest map.
 pub async fn confirm(
     cluster: &Cluster,
     request: pb::ConfirmCutRequest,
@@ -60,11 +63,23 @@ pub async fn confirm(
 ) -> Result<(), Status> {
     let mut nodes = Vec::from_iter(cluster.reports(|_| true).await);
     fastrand::shuffle(&mut nodes);
-    nodes.sort_by_key(|(_, report)| report.archive.as_ref().is_some_and(|it| !it.failure.is_empty()));
+    let is_failing =
+        |report: &pb::ReportResponse| report.archive.as_ref().is_some_and(|it| !it.failure.is_empty());
+    nodes.sort_by_key(|(_, report)| (is_failing(report), Reverse(report.epoch)));
+    let sound = nodes.first().filter(|(_, report)| !is_failing(report));
+    let newest = sound.map_or(0, |(_, report)| report.epoch).max(cluster.map.epoch().0);
     let mut failures = Vec::from_iter(nodes.is_empty().then(|| Status::unavailable("no node answers")));
-    for member in nodes.iter().filter_map(|(node, _)| cluster.map.member(*node)) {
-        let address = &member.profile.client_address;
-        let answer = ask(address, patience, async |admin| admin.confirm_cut(request.clone()).await).await;
+    for (member, report) in
+        nodes.iter().filter_map(|(node, report)| Some((cluster.map.member(*node)?, report)))
+    {
+        let answer = ask(&member.profile.client_address, patience, async |admin| {
+            let news = pb::StatusRequest { known_epoch: newest - 1, wait_ms: MAP_WAIT_MS };
+            if report.epoch < newest && admin.status(news).await?.get_ref().epoch < newest {
+                return Err(Status::unavailable(format!("{} lacks the newest map", member.profile.name)));
+            }
+            admin.confirm_cut(request.clone()).await
+        });
+        let answer = answer.await;
         let Err(status) = answer else { return Ok(()) };
         match status.code() {
             Code::DataLoss | Code::FailedPrecondition | Code::PermissionDenied => return Err(status),

@@ -129,3 +129,52 @@ async fn the_feed_s_server_serves_nobody_until_its_archive_says_who_is_revoked()
     timeout(PATIENCE, async { while follow("admin").await != Code::Ok {} }).await.unwrap();
     assert_eq!(follow("wallet").await, Code::PermissionDenied);
 }
+
+/// The names that the archive's newest note of the settings has.
+fn archived_names(url: &str) -> Option<Vec<String>> {
+    let archive = tessera_archive::Archive::open(url, tessera_archive::Options::new(|_| true)).unwrap();
+    let settings = tessera_node::ArchivedSettings::read(&archive).unwrap()?;
+    Some(settings.revoked.names().map(String::from).collect())
+}
+
+#[test]
+fn a_confirmed_cut_comes_with_the_names_that_were_revoked_before_it() {
+    let dev = start();
+    let url = format!("file://{}/archive", dev.folder().display());
+    dev.run(&format!("backup start --to {url} --tick 5s")).succeeds();
+    for (command, names) in [("backup now", &["wallet"][..]), ("backup stop", &["alice", "wallet"])] {
+        dev.run(&format!("cert revoke {}", names[0])).succeeds();
+        // The nodes look for the note only every ten seconds.
+        fs::remove_dir_all(dev.folder().join("archive/notes/settings")).unwrap();
+        dev.run(command).succeeds();
+        assert_eq!(archived_names(&url).unwrap(), names);
+    }
+}
+
+#[test]
+fn an_archive_that_has_lost_its_revoked_names_is_restored_only_through_an_import() {
+    let mut dev = start();
+    let (root, port) = (dev.folder().display().to_string(), free_ports());
+    dev.run("put acct/1 100").succeeds();
+    dev.run(&format!("backup start --to file://{root}/archive")).succeeds();
+    dev.run("backup stop").succeeds();
+    dev.stop();
+    fs::remove_dir_all(format!("{root}/archive/notes/settings")).unwrap();
+    let addresses = [0, 3, 6].map(|offset| format!("127.0.0.1:{}", port + offset));
+    let _founders = Vec::from_iter(["m1", "m2", "m3"].iter().zip(&addresses).map(|(name, address)| {
+        dev.certify(&format!("node {name} --host 127.0.0.1"));
+        let place = format!("--name {name} --data-dir {root}/{name} --listen {address}");
+        Process::start(
+            format!("serve {place} --archives file://{root} --certs {root}/certs/{name}").split(' '),
+        )
+    }));
+    let run =
+        |line: &str| tessera(&format!("{line} --addr {} --certs {root}/certs/admin", addresses.join(",")));
+    run(&format!("init --restore file://{root}/archive")).fails(4, "has lost its notes/settings");
+
+    let rows = tessera(&format!("export --from file://{root}/archive")).succeeds();
+    fs::write(format!("{root}/rows"), rows + "\n").unwrap();
+    tessera(&format!("import {root}/rows --to file://{root}/imported")).succeeds();
+    run(&format!("init --restore file://{root}/imported")).succeeds();
+    assert_eq!(run("get acct/1").succeeds(), "100");
+}

@@ -1,8 +1,9 @@
-//! What is read from a certificate beside its holder: its dates, its purposes and its kind of key.
+//! What is read from a certificate beside its holder: its dates, its hosts, its purposes and its kind of key.
 
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
-use x509_parser::prelude::{ASN1Time, X509Certificate};
+use x509_parser::prelude::{ASN1Time, GeneralName, X509Certificate};
 use x509_parser::public_key::PublicKey;
 
 /// Tools that renew certificates do so with a third of the life left, so less than that means that they have failed.
@@ -29,6 +30,20 @@ impl<'a> Certificate<'a> {
 
     pub fn may_serve(&self) -> bool {
         self.0.extended_key_usage().is_ok_and(|usage| usage.is_none_or(|usage| usage.value.server_auth))
+    }
+
+    /// The names and IP addresses among its alternative names.
+    pub fn hosts(&self) -> Vec<String> {
+        let names = self.0.subject_alternative_name().ok().flatten();
+        let host = |name: &GeneralName| match *name {
+            GeneralName::DNSName(name) => Some(name.into()),
+            GeneralName::IPAddress(bytes) => {
+                let short = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+                Some(short.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+            }
+            _ => None,
+        };
+        names.iter().flat_map(|names| &names.value.general_names).filter_map(host).collect()
     }
 
     pub fn has_ed25519_key(&self) -> bool {

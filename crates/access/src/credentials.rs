@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -164,6 +164,15 @@ impl Credentials {
             acceptors,
             connectors,
         })
+    }
+
+    /// Whether those who dial this host will accept the holder's certificate.
+    pub fn is_valid_for(&self, host: &ServerName) -> bool {
+        (&self.own).try_into().is_ok_and(|own| rustls::client::verify_server_name(&own, host).is_ok())
+    }
+
+    pub fn hosts(&self) -> Vec<String> {
+        Certificate::read(&self.own).map_or(vec![], |own| own.hosts())
     }
 
     /// `None` if the chain is not trusted now.

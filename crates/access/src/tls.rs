@@ -31,6 +31,8 @@ struct Shared {
     folder: PathBuf,
     current: Mutex<Arc<Credentials>>,
     rounds: AtomicU64,
+    /// Those at which others dial this process, if it knows them.
+    addresses: Mutex<Vec<String>>,
 }
 
 impl Tls {
@@ -38,7 +40,12 @@ impl Tls {
     pub fn load(folder: impl AsRef<Path>) -> Result<Self, Error> {
         let folder = folder.as_ref();
         let current = Mutex::new(Arc::new(Credentials::new(folder, Files::read(folder)?)?));
-        let shared = Arc::new(Shared { folder: folder.into(), current, rounds: AtomicU64::new(0) });
+        let shared = Arc::new(Shared {
+            folder: folder.into(),
+            current,
+            rounds: AtomicU64::new(0),
+            addresses: Mutex::default(),
+        });
         shared.warn_of_key();
         let watched = Arc::downgrade(&shared);
         let watcher = thread::Builder::new().name("certificates".into());
@@ -66,13 +73,12 @@ impl Tls {
         self.current().renewal_due
     }
 
-    /// Whether those who dial this `HOST:PORT` will accept this process's certificate.
-    pub fn is_valid_at(&self, address: &str) -> bool {
-        let check = || {
-            let certificate = self.current().own.clone();
-            rustls::client::verify_server_name(&(&certificate).try_into().ok()?, &host(address).ok()?).ok()
-        };
-        check().is_some()
+    /// Fails with the first `HOST:PORT` whose diallers would refuse this process's certificate. Otherwise no later
+    /// certificate is taken up unless it is valid at all of them.
+    pub fn serve_at(&self, addresses: &[&str]) -> Result<(), String> {
+        let (mut kept, current) = (self.0.addresses.lock(), self.current());
+        *kept = addresses.iter().map(|&address| address.into()).collect();
+        first_invalid(&current, &kept).map_or(Ok(()), |address| Err(address.clone()))
     }
 
     /// The handshake of the side that listens. It has no time limit of its own.
@@ -119,6 +125,32 @@ fn host(address: &str) -> io::Result<ServerName<'static>> {
     address.certified_host().try_into().map_err(io::Error::other)
 }
 
+fn first_invalid<'a>(credentials: &Credentials, addresses: &'a [String]) -> Option<&'a String> {
+    addresses.iter().find(|address| !host(address).is_ok_and(|host| credentials.is_valid_for(&host)))
+}
+
+/// Why those who reach a server with the one would no longer reach it with the other.
+fn misfit(current: &Credentials, next: &Credentials, addresses: &[String]) -> Option<String> {
+    let (was, holder) = (&current.identity, &next.identity);
+    if !was.role.serves() {
+        None
+    } else if !holder.role.serves()
+        || was.role == Role::Node && (&holder.name, holder.role) != (&was.name, was.role)
+    {
+        Some(format!("it is for {holder}, and this is {was}"))
+    } else if addresses.is_empty() {
+        // A feed's server is not told at which of its hosts it is dialled.
+        let (earlier, later) = (current.hosts(), next.hosts());
+        let is_kept = |host: &String| {
+            later.contains(host) || ServerName::try_from(&**host).is_ok_and(|host| next.is_valid_for(&host))
+        };
+        let is_lost = !earlier.is_empty() && !earlier.iter().any(is_kept);
+        is_lost.then(|| format!("it is valid at none of {}; to change hosts, restart", earlier.join(", ")))
+    } else {
+        first_invalid(next, addresses).map(|address| format!("it is not valid at {address}"))
+    }
+}
+
 fn watch(shared: &Weak<Shared>) {
     let mut failures = 0;
     while let Some(shared) = shared.upgrade() {
@@ -146,10 +178,8 @@ impl Shared {
         if files == current.files {
             return Ok(());
         }
-        let (next, was) = (Credentials::new(&self.folder, files)?, &current.identity);
-        if was.role == Role::Node && (&next.identity.name, next.identity.role) != (&was.name, was.role) {
-            return Err(Error::at(&self.folder)(format!("it is for {}, and this is {was}", next.identity)));
-        }
+        let (next, addresses) = (Credentials::new(&self.folder, files)?, self.addresses.lock());
+        misfit(&current, &next, &addresses).map_or(Ok(()), Err).map_err(Error::at(&self.folder))?;
         *self.current.lock() = Arc::new(next);
         info!(folder = %self.folder.display(), "reloaded the certificates");
         self.warn_of_key();

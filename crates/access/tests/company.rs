@@ -80,7 +80,7 @@ async fn usual_subjects_keys_and_chains_shake_hands() {
             tokio::try_join!(tls.accept(Port::Peer, accepted), tls.connect(Port::Peer, &address, dialled))
                 .unwrap();
         assert_eq!(server.peer().unwrap().to_string(), "db1 (node)");
-        assert!(tls.is_valid_at(&address));
+        assert_eq!(tls.serve_at(&[&address]), Ok(()));
     }
 }
 

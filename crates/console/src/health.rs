@@ -22,7 +22,7 @@ pub async fn live(State(host): State<Host>) -> Health {
 }
 
 pub async fn ready(State(host): State<Host>) -> Health {
-    match why_not_ready(&host.node).await {
+    match why_not_ready(&host.node, host.tls.as_ref()).await {
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason),
         None => (StatusCode::OK, "ok\n"),
     }

@@ -18,6 +18,7 @@ use futures_util::{FutureExt, StreamExt};
 use h2::server::{Builder, SendResponse};
 use h2::{Ping, PingPong, RecvStream};
 use http_body_util::{BodyExt, Full};
+use tessera_access::Tls;
 use tessera_api::limits::{ADMIN_BYTES_MAX, REQUEST_BATCH_BYTES_MAX};
 use tessera_node::Handle;
 use tokio::time::{sleep, timeout};
@@ -58,6 +59,7 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct Services {
     pub node: Handle,
+    pub tls: Option<Tls>,
     pub room: Room,
     pub lanes: Lanes,
     /// All but `Store`.

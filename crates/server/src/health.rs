@@ -1,8 +1,9 @@
 //! Whether to send the node requests, and the standard `grpc.health.v1` service, which says so to balancers.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use prost::Message;
+use tessera_access::Tls;
 use tessera_node::Handle;
 use tessera_protocol::report::Report;
 use tokio::time::{sleep, timeout};
@@ -19,7 +20,12 @@ pub const WEDGED: Duration = Duration::from_secs(10);
 const WATCHED_EVERY: Duration = Duration::from_millis(500);
 
 /// `None` if the node is ready.
-pub async fn why_not_ready(node: &Handle) -> Option<&'static str> {
+pub async fn why_not_ready(node: &Handle, tls: Option<&Tls>) -> Option<&'static str> {
+    if tls.is_some_and(|tls| tls.expires() <= SystemTime::now()) {
+        return Some(
+            "its certificate has expired; renew that, and stop no other node until this one is ready\n",
+        );
+    }
     judge(&timeout(WEDGED, node.shared_report()).await.unwrap_or_default())
 }
 
@@ -68,7 +74,7 @@ async fn asked_about(call: &mut Call) -> Result<String, Status> {
 async fn status_of(service: &str, services: &Services) -> ServingStatus {
     match service {
         _ if services.stop.is_cancelled() => ServingStatus::NotServing,
-        "" | "tessera.v1.Store" => match why_not_ready(&services.node).await {
+        "" | "tessera.v1.Store" => match why_not_ready(&services.node, services.tls.as_ref()).await {
             Some(_) => ServingStatus::NotServing,
             None => ServingStatus::Serving,
         },

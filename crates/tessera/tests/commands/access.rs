@@ -13,7 +13,7 @@ use tessera_api::pb::store_client::StoreClient;
 use tessera_client::{Cause, Client, Error, Options, RequestId, Scan, Tls, Transaction};
 use tonic::Code;
 
-use crate::harness::{Dev, tessera};
+use crate::harness::{Dev, eventually, tessera};
 
 pub async fn connect(dev: &Dev, holder: &str) -> Client {
     let options = Options { tls: Some(Tls::load(dev.certs(holder)).unwrap()), ..Options::default() };
@@ -211,6 +211,24 @@ fn without_a_certificate_there_are_only_the_health_checks() {
     ] {
         assert_eq!([None, Some("wallet"), Some("admin")].map(|holder| code(holder, path)), codes, "{path}");
     }
+}
+
+#[test]
+fn a_node_is_not_ready_while_its_certificate_has_expired() {
+    let dev = start();
+    // Like the probes of Kubernetes, it does not verify the certificate.
+    let readiness = || {
+        let url = format!("https://{}/readyz", dev.text("n1", "http"));
+        let output = std::process::Command::new("curl")
+            .args(["--silent", "--insecure", "--noproxy", "*", &url])
+            .output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    eventually("n1 is ready", || (readiness() == "ok\n").then_some(()));
+    dev.certify("node n1 --host 127.0.0.1 --valid-for 10s");
+    eventually("n1 is not ready", || readiness().contains("certificate has expired").then_some(()));
+    dev.certify("node n1 --host 127.0.0.1");
+    eventually("n1 is ready again", || (readiness() == "ok\n").then_some(()));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! It keeps nothing between calls, so a consumer can take its cursor to any server.
 
+mod connection;
 mod reader;
 
 use std::collections::HashMap;
@@ -11,9 +12,6 @@ use std::{io, thread};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use hyper::server::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tessera_access::{Budget, Holder, Port, Tls};
 use tessera_api::pb::feed_server::{self, Feed, FeedServer};
@@ -27,11 +25,12 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
-use tower::ServiceExt;
 use tracing::info;
 
+use self::connection::converse;
 use self::reader::{Reader, empty_batch, status_of};
-use crate::ingress::{Ingress, Socket};
+use crate::grpc::QUESTION_BYTES_MAX;
+use crate::ingress::Ingress;
 use crate::revocations::Revocations;
 use crate::{AUDIT, Caller, with_reflection};
 
@@ -40,7 +39,6 @@ const SILENCE_MAX: Duration = Duration::from_millis(900);
 /// Each call has a thread, and some tens of megabytes.
 const CALLS_PER_HOLDER_MAX: usize = 64;
 const CONNECTIONS_BYTES_MAX: usize = 256 << 20;
-const REQUEST_BYTES_MAX: usize = 64 << 10;
 
 /// Serves until `stop` is cancelled. Feeds go on past gaps with marks up to `acknowledged`.
 pub async fn serve(
@@ -55,7 +53,8 @@ pub async fn serve(
     let feed = FeedServer::new(FeedService { archive, acknowledged, calls: Mutex::default() });
     let (reporter, health) = tonic_health::server::health_reporter();
     reporter.set_serving::<FeedServer<FeedService>>().await;
-    let routes = Routes::new(feed.max_decoding_message_size(REQUEST_BYTES_MAX)).add_service(health);
+    let routes = Routes::new(feed.max_decoding_message_size(QUESTION_BYTES_MAX))
+        .add_service(health.max_decoding_message_size(QUESTION_BYTES_MAX));
     let routes = with_reflection(routes, &[feed_server::SERVICE_NAME])?;
     let (budget, handshakes) = (Budget::new(CONNECTIONS_BYTES_MAX), runtime::Handle::current());
     let ingress = Ingress { budget, tls, revocations, handshakes, stop: stop.clone() };
@@ -64,18 +63,6 @@ pub async fn serve(
     };
     ingress.serve(listener, Port::Feed, converse).await;
     Ok(())
-}
-
-/// There are no pings, since TCP finds a consumer that has vanished by the batches that it is sent.
-async fn converse(socket: Socket, caller: Caller, routes: Routes) {
-    let routes = routes.map_request(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        caller.has_spoken();
-        request.extensions_mut().insert(caller.clone());
-        request
-    });
-    let mut builder = http2::Builder::new(TokioExecutor::new());
-    builder.max_concurrent_streams(2 * CALLS_PER_HOLDER_MAX as u32);
-    _ = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await;
 }
 
 struct FeedService {

@@ -43,7 +43,7 @@ const PREFIX_BYTES: usize = 5;
 /// A whole batch fits in a stream's window, so a sender never waits in the middle of one.
 const STREAM_WINDOW_BYTES: u32 = REQUEST_BATCH_BYTES_MAX as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
-const HEADERS_BYTES_MAX: u32 = 16 << 10;
+pub const HEADERS_BYTES_MAX: u32 = 16 << 10;
 /// Above what a node's window and line hold by default. Further calls would queue in their client, where no deadline is heeded
 /// and the oldest goes first.
 const CALLS_PER_CONNECTION_MAX: u32 = 8192;
@@ -52,7 +52,7 @@ const CALLS_PER_WRITE_MAX: usize = 128;
 const CALL_BYTES: usize = 8 << 10;
 const HEADER_BYTES: usize = 128;
 /// Of a message to any service but `Store`, unless it is a whole map or all of a node's ranges.
-const QUESTION_BYTES_MAX: usize = 64 << 10;
+pub const QUESTION_BYTES_MAX: usize = 64 << 10;
 /// Frees the streams of clients that vanished without closing their connection.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 

@@ -169,3 +169,28 @@ async fn the_archive_tells_the_feed_s_server_and_a_restored_cluster() {
     run_as("admin", &format!("init --restore {url}")).succeeds();
     run_as("wallet", "get acct/1").fails(8, REVOKED);
 }
+
+#[tokio::test]
+async fn the_feed_s_server_reads_no_call_of_a_revoked_caller_and_no_large_question() {
+    use tonic::Code;
+    use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+    use tonic_reflection::pb::v1::{ServerReflectionRequest, server_reflection_request::MessageRequest};
+
+    let dev = start();
+    let root = dev.folder().display();
+    dev.certify("feed feed1 --host 127.0.0.1");
+    dev.run("cert revoke wallet").succeeds();
+    dev.run(&format!("backup start --to file://{root}/archive")).succeeds();
+    let (_server, address) =
+        serve(&format!("feed serve --from file://{root}/archive --certs {root}/certs/feed1"));
+    let ask = async |holder, bytes| {
+        let channel = tessera_client::channel(&address, Tls::load(dev.certs(holder)).ok().as_ref()).unwrap();
+        let message_request = Some(MessageRequest::ListServices("x".repeat(bytes)));
+        let question = stream::iter([ServerReflectionRequest { message_request, ..Default::default() }]);
+        let mut answers = ServerReflectionClient::new(channel).server_reflection_info(question).await?;
+        answers.get_mut().message().await
+    };
+    assert!(ask("alice", 10).await.unwrap().is_some());
+    assert!(!matches!(ask("alice", 1 << 20).await, Ok(Some(_))));
+    assert_eq!(ask("wallet", 10).await.unwrap_err().code(), Code::PermissionDenied);
+}

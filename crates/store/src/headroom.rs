@@ -64,11 +64,13 @@ impl Store {
         })
     }
 
-    /// A gap in the archive is better than a disk that refuses writes.
+    /// A gap in the archive is better than a disk that refuses writes. But the log always has room for the writes
+    /// that are on their way to an archive that works.
     fn limit_changelog(&self) -> Result<(), Error> {
         if self.changelog.is_on() {
             let reserve = self.options.reserve_bytes;
-            self.changelog.set_room(self.room_beyond(reserve + reserve / LOG_PARTS)?);
+            self.changelog
+                .set_room(self.room_beyond(reserve + reserve / LOG_PARTS)?.max(reserve / LOG_PARTS));
         }
         Ok(())
     }

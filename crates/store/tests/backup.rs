@@ -85,3 +85,15 @@ fn a_base_has_short_and_long_keys_and_then_outcomes_in_the_order_of_their_cells(
         assert_eq!(found, cells);
     }
 }
+
+#[test]
+fn a_disk_that_still_takes_writes_has_room_to_log_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path());
+    std::fs::write(folder.path().join("ballast"), vec![1; 29 << 20]).unwrap();
+    for at in 1..=4 {
+        log(&store, at);
+        assert_eq!(store.measure_headroom().unwrap().headroom, Headroom::Ample);
+    }
+    assert!(store.changelog().bytes() > MIB);
+}

@@ -51,6 +51,8 @@ pub struct ArchiveStatus {
     /// Why the last try to write to the archive failed, if it did.
     pub failure: Option<String>,
     pub log_bytes: u64,
+    /// It holds no range any more, but has yet to ship some of their times.
+    pub has_leftovers: bool,
     pub spans: Vec<SpanStatus>,
 }
 
@@ -64,7 +66,14 @@ impl Archiver {
         let link = self.link.lock().clone()?;
         let failure = link.failures.iter().find_map(|failure| failure.lock().clone());
         let spans = duties.iter().map(|duty| link.known.lock().status(duty)).collect();
-        Some(ArchiveStatus { since: link.since, failure, log_bytes: link.with_log(Changelog::bytes)?, spans })
+        let has_leftovers = duties.is_empty() && link.with_log(Changelog::has_unshipped)?;
+        Some(ArchiveStatus {
+            has_leftovers,
+            since: link.since,
+            failure,
+            log_bytes: link.with_log(Changelog::bytes)?,
+            spans,
+        })
     }
 
     /// Has the node write a base of the span that begins at this time or later, unless it knows of one.

@@ -15,7 +15,7 @@ use anyhow::Result;
 use tessera_archive::Checkpoint;
 
 pub use self::access::{Access, Counts, Source, exit_of, to_stdout};
-pub use self::health::{ArchiveStatus, warn_of_unshipped_writes};
+pub use self::health::{ArchiveStatus, has_leftovers, warn_of_unshipped_writes};
 pub use self::newest::newest;
 use crate::common::Common;
 

@@ -65,7 +65,9 @@ pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status>
     Ok(pb::CutNowResponse { at: at.0 })
 }
 
-pub fn report(ArchiveStatus { since, failure, spans, .. }: ArchiveStatus) -> pb::ArchiveReport {
+pub fn report(
+    ArchiveStatus { since, failure, spans, has_leftovers, .. }: ArchiveStatus,
+) -> pb::ArchiveReport {
     let span = |SpanStatus { duty, lag, base }| pb::ArchivedSpan {
         range: duty.range.0,
         start: duty.span.start.to_vec().into(),
@@ -81,6 +83,7 @@ pub fn report(ArchiveStatus { since, failure, spans, .. }: ArchiveStatus) -> pb:
     };
     pb::ArchiveReport {
         since: since.0,
+        has_leftovers,
         failure: failure.unwrap_or_default(),
         spans: spans.into_iter().map(span).collect(),
     }

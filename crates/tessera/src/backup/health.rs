@@ -1,7 +1,7 @@
 //! What `tessera status` and `tessera node` say about the archive.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tessera_console::ArchiveHealth;
@@ -53,13 +53,32 @@ pub(super) fn failures(health: &ArchiveHealth) -> Option<String> {
     Some(format!("{} cannot write to the archive: {first}", some_of(health.failures.keys())))
 }
 
-/// A node keeps the writes that it has yet to ship when their ranges leave it.
+/// A node keeps the writes that it has yet to ship when their ranges leave it. This gives it a few ticks to ship them.
+pub async fn has_leftovers(cluster: &Cluster, name: &str) -> bool {
+    let Some((member, archive)) = cluster.map.member_named(name).zip(cluster.map.archive()) else {
+        return false;
+    };
+    let deadline = Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5);
+    loop {
+        let reports = cluster.reports(|node| node == member.id).await;
+        let has = reports.values().flat_map(|report| &report.archive).any(|archive| archive.has_leftovers);
+        if !has || Instant::now() >= deadline {
+            return has;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// A node of an older build tells only whether its last try has failed.
 pub async fn warn_of_unshipped_writes(cluster: &Cluster, name: &str) {
     let Some(member) = cluster.map.member_named(name).filter(|_| cluster.map.archive().is_some()) else {
         return;
     };
+    let leftovers = has_leftovers(cluster, name).await.then(|| format!("{name} has unshipped writes"));
     let reports = cluster.reports(|node| node == member.id).await;
-    if let Some(words) = ArchiveHealth::of(&cluster.map, reports.values()).as_ref().and_then(failures) {
+    if let Some(words) =
+        ArchiveHealth::of(&cluster.map, reports.values()).as_ref().and_then(failures).or(leftovers)
+    {
         note(format_args!(
             "warning: {words}. It may have the last copy of writes that the archive lacks, which then has a gap once {name} is gone"
         ));

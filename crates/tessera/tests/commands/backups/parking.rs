@@ -56,3 +56,19 @@ fn an_archive_that_stays_away_fills_no_disk() {
     assert_eq!(place.export(time(&dev.json("backup now")["at"]))["a"].0.len(), value.len());
     assert_ne!(place.run("backup verify").code, Some(0), "there is a gap");
 }
+
+#[test]
+fn a_node_is_not_removed_until_it_has_shipped_its_writes() {
+    let mut place = Place::folder();
+    let (dev, mut bank, _) = start("--nodes 4 --zones 1 --ranges 1", &place);
+    let range = dev.ranges().remove(0);
+    let name = strings(&range["replicas"])[0];
+    place.go_away();
+    bank.wait_for_transfers(100);
+    bank.close();
+    dev.run(&format!("node drain {name}")).succeeds();
+    let refused = dev.run(&format!("node remove {name}"));
+    assert!(refused.code != Some(0) && refused.stderr.contains("has unshipped writes"));
+    place.come_back();
+    eventually("it is removed", || (dev.run(&format!("node remove {name}")).code == Some(0)).then_some(()));
+}

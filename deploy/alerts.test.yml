@@ -412,7 +412,15 @@ tests:
       - {series: 'tessera_archive_failing{job="tessera-b", instance="n2"}', values: 0x4 1x2 0x60}
       - {series: 'tessera_archive_ranges_without_base{job="tessera", instance="n1"}', values: 2x70}
       - {series: 'tessera_archive_ranges_without_base{job="tessera-b", instance="n2"}', values: 0x30 2x40}
+      - {series: 'tessera_archive_log_losses_total{job="tessera", instance="n1"}', values: 0x4 1x70}
+      - {series: 'tessera_archive_log_losses_total{job="tessera-b", instance="n2"}', values: 0x70}
     alert_rule_test:
+      - alertname: TesseraUnshippedWritesDropped
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 has dropped writes that it had not shipped, so the archive may have a gap"}
+      - {alertname: TesseraUnshippedWritesDropped, eval_time: 70m}
       - alertname: TesseraArchiveLagging
         eval_time: 10m
         exp_alerts:

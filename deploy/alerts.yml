@@ -262,6 +262,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot write to the archive"
+      - alert: TesseraUnshippedWritesDropped
+        expr: tessera_archive_log_losses_total > 0 unless tessera_archive_log_losses_total == tessera_archive_log_losses_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped writes that it had not shipped, so the archive may have a gap"
       - alert: TesseraArchiveLacksBase
         expr: sum by (job) (tessera_archive_ranges_without_base) > 0
         for: 1h

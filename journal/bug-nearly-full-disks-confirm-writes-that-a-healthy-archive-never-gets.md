@@ -12,7 +12,7 @@ The log had no room below one and a half reserves, and writes are refused only b
 
 ## Fix
 
-The log may always take half a reserve.
+The log may take half a reserve, and gives that up only as the headroom becomes critical. A log that drops unshipped writes now raises an alarm.
 
 ## Cost
 

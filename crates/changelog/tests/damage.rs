@@ -94,7 +94,7 @@ fn the_log_of_another_journal_is_dropped() {
     let log = Changelog::open(files, BUDGET).unwrap();
     log.begin_replay(|last| Some(JournalHash(!last.0)));
     append_and_write(&log, 10..20);
-    assert_eq!(ship(&log), [(11, 20)]);
+    assert_eq!((ship(&log), log.losses()), (vec![(11, 20)], 1));
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn writes_that_a_slow_disk_cannot_take_are_left_out_and_leave_a_gap() {
     append_and_write(&log, 1..10);
     append(&log, 10..200);
     log.write();
-    assert!(matches!(ship(&log)[..], [(2, 10), (100.., 200)]));
+    assert!(matches!(ship(&log)[..], [(2, 10), (100.., 200)]) && log.losses() > 0);
 }
 
 /// An upgrade must not cost the archive what a node had yet to ship.

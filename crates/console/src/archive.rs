@@ -1,6 +1,6 @@
 //! How the archive stands, by the nodes' reports. The console and `tessera status` both show this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tessera_api::pb;
@@ -16,12 +16,15 @@ pub struct ArchiveHealth {
     pub ranges_without_base: Vec<RangeId>,
     /// By the names of the nodes that cannot write to it.
     pub failures: BTreeMap<String, String>,
+    /// Since their start. The archive has a gap unless other replicas had those writes.
+    pub nodes_that_dropped_writes: BTreeSet<String>,
 }
 
 impl ArchiveHealth {
     /// `None` if the map names no archive.
     pub fn of<'a>(map: &Map, reports: impl IntoIterator<Item = &'a pb::ReportResponse>) -> Option<Self> {
         let (since, mut failures) = (map.archive()?.since.0, BTreeMap::new());
+        let mut nodes_that_dropped_writes = BTreeSet::new();
         let mut ranges: BTreeMap<_, Vec<_>> =
             map.ranges().filter(|range| !range.is_system()).map(|range| (range.id, vec![])).collect();
         for report in reports {
@@ -31,6 +34,7 @@ impl ArchiveHealth {
             if !archive.failure.is_empty() {
                 failures.insert(report.name.clone(), archive.failure.clone());
             }
+            nodes_that_dropped_writes.extend((archive.log_losses > 0).then(|| report.name.clone()));
             for span in &archive.spans {
                 ranges.entry(RangeId(span.range)).and_modify(|spans| spans.push(span));
             }
@@ -38,7 +42,7 @@ impl ArchiveHealth {
         let lags = ranges.iter().map(|(&range, spans)| (range, lag_of(spans)));
         let (slowest_range, lag_ms) = lags.max_by_key(|(_, lag)| lag.unwrap_or(u64::MAX))?;
         ranges.retain(|_, spans| !spans.is_empty() && spans.iter().all(|span| span.base.is_none()));
-        Some(Self { lag_ms, slowest_range, ranges_without_base: ranges.into_keys().collect(), failures })
+        Some(Self { lag_ms, slowest_range, ranges_without_base: ranges.into_keys().collect(), failures, nodes_that_dropped_writes })
     }
 }
 

@@ -276,7 +276,7 @@ fn flagged_unavailable(map: &Map) -> BTreeSet<RangeId> {
 
 fn archive(out: &mut Exposition, status: Option<ArchiveStatus>) {
     out.gauge("tessera_archive_set", "Whether the map names an archive.").value(u8::from(status.is_some()));
-    let ArchiveStatus { failure, log_bytes, spans, .. } = status.unwrap_or_default();
+    let ArchiveStatus { failure, log_bytes, log_losses, spans, .. } = status.unwrap_or_default();
     out.gauge(
         "tessera_archive_lag_seconds",
         "How old the newest archived time is, in the slowest of this node's ranges.",
@@ -291,6 +291,8 @@ fn archive(out: &mut Exposition, status: Option<ArchiveStatus>) {
         .value(u8::from(failure.is_some()));
     out.gauge("tessera_archive_log_bytes", "What the writes that may not be archived yet take of the disk.")
         .value(log_bytes);
+    out.counter("tessera_archive_log_losses_total", "Times that the node has dropped unshipped writes.")
+        .value(log_losses);
 }
 
 fn connections(out: &mut Exposition, host: &Host) {

@@ -51,6 +51,8 @@ pub struct ArchiveStatus {
     /// Why the last try to write to the archive failed, if it did.
     pub failure: Option<String>,
     pub log_bytes: u64,
+    /// How often its log has dropped writes that may not be archived.
+    pub log_losses: u64,
     /// It holds no range any more, but has yet to ship some of their times.
     pub has_leftovers: bool,
     pub spans: Vec<SpanStatus>,
@@ -72,6 +74,7 @@ impl Archiver {
             since: link.since,
             failure,
             log_bytes: link.with_log(Changelog::bytes)?,
+            log_losses: link.with_log(Changelog::losses)?,
             spans,
         })
     }

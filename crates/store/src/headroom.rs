@@ -18,7 +18,7 @@ const CRITICAL_PARTS: u64 = 4;
 const EXHAUSTED_PARTS: u64 = 16;
 /// Growth resumes only with one part in this many beyond the reserve, so that it does not stop again at once.
 const RESUME_PARTS: u64 = 8;
-/// The change log makes way while less than one part in this many is left beyond the reserve.
+/// The change log makes way while less than one part in this many is left beyond the reserve, down to as much.
 const LOG_PARTS: u64 = 2;
 
 pub struct Measurement {
@@ -64,13 +64,16 @@ impl Store {
         })
     }
 
-    /// A gap in the archive is better than a disk that refuses writes. But the log always has room for the writes
-    /// that are on their way to an archive that works.
+    /// A gap in the archive is better than a disk that refuses writes. But until the headroom is critical, the log keeps
+    /// room for the writes that are on their way to an archive that works.
     fn limit_changelog(&self) -> Result<(), Error> {
         if self.changelog.is_on() {
             let reserve = self.options.reserve_bytes;
-            self.changelog
-                .set_room(self.room_beyond(reserve + reserve / LOG_PARTS)?.max(reserve / LOG_PARTS));
+            let (mut room, least) = (self.room_beyond(reserve + reserve / LOG_PARTS)?, reserve / LOG_PARTS);
+            if room < least {
+                room = self.room_beyond(reserve / CRITICAL_PARTS)?.min(least);
+            }
+            self.changelog.set_room(room);
         }
         Ok(())
     }

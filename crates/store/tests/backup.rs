@@ -91,9 +91,15 @@ fn a_disk_that_still_takes_writes_has_room_to_log_them() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path());
     std::fs::write(folder.path().join("ballast"), vec![1; 29 << 20]).unwrap();
-    for at in 1..=4 {
+    // The first mark turns the log on, so it has four of these writes.
+    for at in 1..=5 {
         log(&store, at);
         assert_eq!(store.measure_headroom().unwrap().headroom, Headroom::Ample);
     }
-    assert!(store.changelog().bytes() > MIB);
+    assert!(store.changelog().bytes() > MIB && store.changelog().losses() == 0);
+
+    std::fs::write(folder.path().join("more ballast"), vec![1; 9 << 20]).unwrap();
+    assert!(store.measure_headroom().unwrap().headroom <= Headroom::Critical);
+    log(&store, 6);
+    assert!(store.changelog().bytes() < MIB && store.changelog().losses() > 0);
 }

@@ -67,6 +67,7 @@ fn calls_that_fail_at_random_lose_no_write_through_power_cuts() {
             let log = open();
             append_and_write(&log, batches);
             while log.sync().is_err() {}
+            assert_eq!(log.losses(), 0, "seed {seed}");
             files.harm(|bytes, synced| bytes.truncate(synced));
         }
         assert_eq!(ship(&open()), [(2, 60)], "seed {seed}");
@@ -81,10 +82,10 @@ fn a_log_that_cannot_be_written_gives_its_room_back_once_the_disk_needs_it() {
     append_and_write(&log, 1..10);
     *error.lock().unwrap() = Some(ENOSPC);
     append_and_write(&log, 10..19);
-    assert!(!files.list().unwrap().is_empty());
+    assert!(!files.list().unwrap().is_empty() && log.losses() == 0);
     log.set_room(0);
     append_and_write(&log, 19..20);
-    assert!(files.list().unwrap().is_empty());
+    assert!(files.list().unwrap().is_empty() && log.losses() > 0);
     log.set_room(u64::MAX);
     *error.lock().unwrap() = None;
     append_and_write(&log, 20..30);

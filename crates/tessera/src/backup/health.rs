@@ -44,6 +44,13 @@ impl fmt::Display for ArchiveStatus {
                 some_of(ranges_without_base)
             )?;
         }
+        if !health.nodes_that_dropped_writes.is_empty() {
+            write!(
+                f,
+                "\n{} dropped unshipped writes; `tessera backup verify` shows whether that left a gap",
+                some_of(&health.nodes_that_dropped_writes)
+            )?;
+        }
         failures(health).iter().try_for_each(|words| write!(f, "\n{words}"))
     }
 }

@@ -55,6 +55,7 @@ fn an_archive_that_stays_away_fills_no_disk() {
     place.come_back();
     assert_eq!(place.export(time(&dev.json("backup now")["at"]))["a"].0.len(), value.len());
     assert_ne!(place.run("backup verify").code, Some(0), "there is a gap");
+    assert!(dev.run("status --probe").stdout.contains("dropped unshipped writes"));
 }
 
 #[test]

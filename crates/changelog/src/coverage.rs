@@ -2,6 +2,7 @@
 //!
 //! The first mark of a span says that no earlier write has reached its `unwritten`, so the log has all from there on.
 //! Each mark says up to when they have all come. That lasts until the span's rows change in a way that no write shows.
+//! A copy is such a change, but it may leave some times intact for which no mark has come yet.
 
 use std::ops::Range;
 
@@ -17,11 +18,14 @@ pub enum Note {
     Break(Span),
     /// All that was logged of the span so far may be false.
     Void(Span),
+    /// A break for the times from this one on. The copy has brought no earlier write. Since version 9.
+    Copy(Span, Timestamp),
 }
 
 impl Note {
     pub fn span(&self) -> &Span {
-        let (Self::Mark(Mark { span, .. }) | Self::Break(span) | Self::Void(span)) = self;
+        let (Self::Mark(Mark { span, .. }) | Self::Break(span) | Self::Void(span) | Self::Copy(span, _)) =
+            self;
         span
     }
 
@@ -44,6 +48,8 @@ pub struct Coverage {
     /// Where further marks may add later times.
     open: RangeMap<Key, Range<Timestamp>>,
     closed: Regions,
+    /// Times from before a copy, which further marks may still close.
+    awaited: Regions,
 }
 
 impl Coverage {
@@ -63,19 +69,41 @@ impl Coverage {
                 Note::Mark(mark) if mark.resumed < times.end => {
                     self.open.insert(span.keys(), times.start..times.end.max(mark.resolved))
                 }
-                Note::Mark(_) | Note::Break(_) | Note::Void(_) => {
+                Note::Mark(_) | Note::Break(_) | Note::Void(_) | Note::Copy(..) => {
                     self.open.remove(span.keys());
+                    if let Note::Copy(_, until) = note {
+                        self.awaited
+                            .add(&Region { span: span.clone(), times: times.start.max(times.end)..*until });
+                    }
                     self.closed.add(&Region { span, times });
                 }
             }
         }
+        if !self.awaited.is_empty() {
+            self.settle_awaited(note);
+        }
         if let Note::Void(span) = note {
-            let all = Region { span: span.clone(), times: Timestamp(0)..Timestamp::MAX };
-            self.closed = self.closed.without(&Regions::from_iter([all]));
+            self.closed = self.closed.without(&all_times(span));
         } else if let Note::Mark(mark) = note {
             for keys in Vec::from_iter(self.open.gaps(&keys)) {
                 self.open.insert(keys, mark.unwritten.max(mark.resumed.next())..mark.resolved);
             }
+        }
+    }
+
+    fn settle_awaited(&mut self, note: &Note) {
+        let ours = Vec::from_iter(self.awaited.within(note.span()));
+        self.awaited = self.awaited.without(&all_times(note.span()));
+        for Region { span, times: Range { start, end } } in ours {
+            let times = match note {
+                Note::Mark(mark) if mark.resumed < start => {
+                    self.closed.add(&Region { span: span.clone(), times: start..end.min(mark.resolved) });
+                    start.max(mark.resolved)..end
+                }
+                Note::Copy(_, until) => start..end.min(*until),
+                Note::Mark(_) | Note::Break(_) | Note::Void(_) => continue,
+            };
+            self.awaited.add(&Region { span, times });
         }
     }
 
@@ -85,6 +113,13 @@ impl Coverage {
         for (keys, times) in self.open.iter() {
             regions.add(&Region { span: keys.clone().into(), times: times.start..times.end.max(end) });
         }
+        for Region { span, times } in self.awaited.iter() {
+            regions.add(&Region { span, times: times.start..times.end.min(end) });
+        }
         regions
     }
+}
+
+fn all_times(span: &Span) -> Regions {
+    Regions::from_iter([Region { span: span.clone(), times: Timestamp(0)..Timestamp::MAX }])
 }

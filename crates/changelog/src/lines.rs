@@ -65,8 +65,12 @@ impl Lines {
         }
         let value = self.lines[line].value.as_ref().map(|place| Value::new(bytes_at(&self.bytes, place)));
         if let Some(sum) = value.and_then(|value| value.integer()) {
-            self.lines[line].value = Some(self.append(&Value::from(sum.wrapping_add(delta))));
+            self.set(line, sum.wrapping_add(delta));
         }
+    }
+
+    pub(crate) fn set(&mut self, line: usize, sum: i64) {
+        self.lines[line].value = Some(self.append(&Value::from(sum)));
     }
 
     #[cfg(test)]

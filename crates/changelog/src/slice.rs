@@ -3,6 +3,7 @@
 //! Tallies on one cell pass each other, so the sum that is logged with each depends on the replica's own order. Where one
 //! has passed another, its sum lacks the other's delta, and the other's has its delta too soon. A tally that was passed
 //! shows it, since its row has a later version than its own. So the log is read backwards, and each such pair is put right.
+//! Passers that came with a copy are not in the log. It then has the rows that the copy replaced, and the sums begin again from those.
 
 mod passed;
 #[cfg(test)]
@@ -11,8 +12,8 @@ mod tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tessera_model::{Key, Timestamp, Version};
-use tessera_protocol::backup::Region;
+use tessera_model::{AttemptId, Cell, CellView, Key, Timestamp, Value, Version};
+use tessera_protocol::backup::{Intact, Region};
 use tessera_protocol::disk::{Write, Writes};
 
 use self::passed::Passed;
@@ -32,6 +33,15 @@ pub struct Slicer {
     first_left_out: Timestamp,
     /// The tallies whose passers may lie further back.
     passed: BTreeMap<Key, Passed>,
+}
+
+/// No transaction has this id, since none has a timestamp below its id.
+const NO_ATTEMPT: Timestamp = Timestamp::MAX;
+
+/// Looks like the writes of a transaction, and is in no slice.
+pub fn sums_before_copy(Intact { until, sums }: &Intact) -> Writes {
+    let version = Version { at: *until, attempt: AttemptId { time: NO_ATTEMPT, ..AttemptId::default() } };
+    Writes::of(version, sums.iter().map(|(key, sum)| (Cell::Value(key.clone()), Some((*sum).into()))))
 }
 
 impl Slicer {
@@ -67,21 +77,32 @@ impl Slicer {
         let Some(slice) = self.slices.get_mut(place).filter(|slice| slice.region.span.contains(key)) else {
             return;
         };
+        if version.attempt.time == NO_ATTEMPT {
+            let sum = write.value.and_then(|value| Value::new(value).integer());
+            if let Some((passed, sum)) = self.passed.get_mut(&Key::new(key)).zip(sum) {
+                passed.begin_from(sum, version.at, &mut slice.writes);
+            }
+            return;
+        }
         let times = slice.region.times.start..slice.region.times.end.min(self.end);
         if version.at >= self.end {
             self.first_left_out = self.first_left_out.min(version.at);
         }
         let line = times.contains(&version.at).then(|| slice.writes.push(version, write.cell, write.value));
         let was_passed = write.version > version && version.at < times.end;
-        let Some(delta) = write.delta.filter(|_| was_passed || !self.passed.is_empty()) else { return };
+        if !was_passed && self.passed.is_empty() || matches!(write.cell, CellView::Outcome(..)) {
+            return;
+        }
         let key = Key::new(key);
         let mut passed = self.passed.remove(&key).unwrap_or_default();
         // Nothing further back has a later version than this row.
         passed.settle_from(write.version, &mut slice.writes);
-        let lacked = passed.pass(version, delta);
-        line.into_iter().for_each(|line| slice.writes.add(line, lacked));
-        if was_passed {
-            passed.insert(version, delta, line);
+        if let Some(delta) = write.delta {
+            let lacked = passed.pass(version, delta);
+            line.into_iter().for_each(|line| slice.writes.add(line, lacked));
+            if was_passed {
+                passed.insert(version, delta, line);
+            }
         }
         if !passed.is_empty() {
             self.passed.insert(key, passed);

@@ -42,7 +42,13 @@ impl ArchiveHealth {
         let lags = ranges.iter().map(|(&range, spans)| (range, lag_of(spans)));
         let (slowest_range, lag_ms) = lags.max_by_key(|(_, lag)| lag.unwrap_or(u64::MAX))?;
         ranges.retain(|_, spans| !spans.is_empty() && spans.iter().all(|span| span.base.is_none()));
-        Some(Self { lag_ms, slowest_range, ranges_without_base: ranges.into_keys().collect(), failures, nodes_that_dropped_writes })
+        Some(Self {
+            lag_ms,
+            slowest_range,
+            ranges_without_base: ranges.into_keys().collect(),
+            failures,
+            nodes_that_dropped_writes,
+        })
     }
 }
 

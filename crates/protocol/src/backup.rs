@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Cell, Epoch, RangeId, Row, Span, Timestamp};
+use tessera_model::{Cell, Epoch, Key, RangeId, Row, Span, Timestamp};
 
 pub use self::first_copies::FirstCopy;
 pub(crate) use self::first_copies::lacks_first_rows;
@@ -41,6 +41,15 @@ pub struct Mark {
     pub unwritten: Timestamp,
     /// When an operator last accepted that the range may have lost writes.
     pub resumed: Timestamp,
+}
+
+/// What a replica tells its change log of a copy that it installs while an attempt is stuck.
+#[derive(Clone, Debug)]
+pub struct Intact {
+    /// The copy has no write below this that the old rows lacked. So later marks still vouch for what was logged of those times.
+    pub until: Timestamp,
+    /// The old rows that the stuck attempts add to. The copy may have adds that passed them, and whose deltas are in no log entry.
+    pub sums: Vec<(Key, i64)>,
 }
 
 /// Ship the oldest slices that the change log has, but for those named here. A node has one order at a time, and it ends in

@@ -75,7 +75,11 @@ impl Disk {
     fn edit(&mut self, edit: &StoreEdit) {
         match edit {
             StoreEdit::Write(writes) => self.store.write(writes),
-            StoreEdit::Expire(..) | StoreEdit::Resolved(..) | StoreEdit::Void(_) | StoreEdit::EndLog => {}
+            StoreEdit::Expire(..)
+            | StoreEdit::Resolved(..)
+            | StoreEdit::Intact(_)
+            | StoreEdit::Void(_)
+            | StoreEdit::EndLog => {}
             StoreEdit::Clear(span) => self.store.clear(span),
             StoreEdit::Install(copy, span) => self.store.install(*copy, span),
             StoreEdit::Verify(..) | StoreEdit::Keep(_) => unreachable!("{UNEXPECTED}"),

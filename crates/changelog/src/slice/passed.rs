@@ -2,7 +2,7 @@
 //!
 //! Millions may pass each of thousands, so it keeps running sums, and puts each line right once.
 
-use tessera_model::Version;
+use tessera_model::{Timestamp, Version};
 
 use crate::Lines;
 
@@ -48,6 +48,14 @@ impl Passed {
             unpassed.passing_before = unpassed.passing_before.wrapping_add(delta);
             sum.wrapping_sub(unpassed.delta)
         })
+    }
+
+    /// Those below `until` get the sums that they would have had on a row with this sum, whatever has passed them since.
+    pub fn begin_from(&mut self, mut sum: i64, until: Timestamp, lines: &mut Lines) {
+        for late in self.tallies.iter_mut().take_while(|late| late.version.at < until) {
+            (sum, late.passing_before) = (sum.wrapping_add(late.delta), self.passing);
+            late.line.into_iter().for_each(|line| lines.set(line, sum));
+        }
     }
 
     /// Those from this version on have no further passers, so their lines lose the deltas that they had too soon.

@@ -1,7 +1,8 @@
 //! Neither moves nor one lost disk leave a gap, whenever they come and whatever the clocks say.
 
-use tessera_model::Value;
+use tessera_model::{Value, Verdict};
 
+use super::super::tallies::{add, opened, verdict};
 use super::*;
 
 fn ahead_of_the_clocks(mut cluster: Script) -> Script {
@@ -72,27 +73,68 @@ fn no_disk_that_is_lost_at_any_moment_of_a_move_leaves_a_gap() {
     }
 }
 
-/// A stated limit. See docs/backup.md. Each copy ends a log before its mark has passed the attempt.
-#[test]
-fn a_gap_shows_if_every_replica_takes_a_copy_while_an_attempt_is_stuck() {
-    for copiers in [2, 3] {
-        let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-        let parts = withhold_parts(&mut cluster);
-        cluster.append(7, &["k0", "k1"]);
-        cluster.run_for(TICK);
-        for machine in 1..=copiers {
-            cluster.kill(machine);
-            cluster.commit(7, &["k0x"]);
-            cluster.run_for(FORGETTING * 2);
-            cluster.start(machine);
-            cluster.run_for(FORGETTING);
-        }
-        assert_eq!(cluster.count(Event::CopyInstalled), u64::from(copiers));
-        cluster.lift(parts);
-        catch_up(&mut cluster);
-        cluster.run_for(TICK * 3);
-        assert_eq!(cluster.archive_gaps().len(), usize::from(copiers == 3));
+/// Each replica in turn is away, misses a write, and takes a copy.
+fn copy_to_all(cluster: &mut Script, write: impl Fn(&mut Script)) {
+    let before = cluster.count(Event::CopyInstalled);
+    for machine in 1..=3 {
+        cluster.kill(machine);
+        write(cluster);
+        cluster.run_for(FORGETTING * 2);
+        cluster.start(machine);
+        cluster.run_for(FORGETTING);
+        write(cluster);
+        cluster.run_for(FORGETTING);
     }
+    assert_eq!(cluster.count(Event::CopyInstalled), before + 3);
+}
+
+/// `C4-copy-ends-at-the-mark`. No mark passes the attempt.
+#[test]
+fn copies_beside_a_stuck_attempt_leave_no_gap() {
+    for rounds in [1, 2] {
+        let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        withhold_parts(&mut cluster);
+        cluster.append(7, &["k0", "k1"]);
+        cluster.run_for(FORGETTING * 2);
+        (0..rounds).for_each(|_| copy_to_all(&mut cluster, |cluster| _ = cluster.commit(7, &["k0x"])));
+        finish_without_a_gap(cluster);
+    }
+}
+
+/// `C5-passers-in-a-copy`. The deltas of some passers are in no log entry of a replica.
+#[test]
+fn an_add_that_was_stuck_through_copies_is_shipped_with_the_sum_of_its_order() {
+    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.start_backup(OPERATOR, TICK);
+    withhold_parts(&mut cluster);
+    let pass = |cluster: &mut Script| {
+        let call = add(cluster, 7, &[("k0", 1000)]);
+        assert_eq!(verdict(cluster, call), Verdict::Committed);
+    };
+    for delta in [1, 20] {
+        add(&mut cluster, 7, &[("k0", delta), ("k1", delta)]);
+        cluster.run_for(FORGETTING * 2);
+        copy_to_all(&mut cluster, pass);
+    }
+    finish_without_a_gap(cluster);
+}
+
+/// `C4-intact-though-copied`. 1 misses the end of the attempt, so its log must not vouch for that time.
+#[test]
+fn a_copy_that_has_the_stuck_attempt_ends_the_log_before_it() {
+    let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.take_archive_away(OUTAGE);
+    let parts = withhold_parts(&mut cluster);
+    cluster.append(7, &["k0", "k1"]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.kill(1);
+    cluster.lift(parts);
+    cluster.commit(7, &["k0"]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.start(1);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(cluster.count(Event::CopyInstalled), 1);
+    finish_without_a_gap(cluster);
 }
 
 /// No replica knows that its log has lost its beginning.

@@ -129,6 +129,7 @@ fn a_copy_that_has_the_stuck_attempt_ends_the_log_before_it() {
     cluster.run_for(FORGETTING * 2);
     cluster.kill(1);
     cluster.lift(parts);
+    cluster.run_for(FORGETTING * 2);
     cluster.commit(7, &["k0"]);
     cluster.run_for(FORGETTING * 2);
     cluster.start(1);

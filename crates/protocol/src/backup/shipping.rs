@@ -5,6 +5,7 @@
 //! but only for as long as it hears that one ship them. Nothing here is journaled.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessera_map::Range;
 use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
@@ -22,8 +23,9 @@ const ORDER_CHUNKS: u64 = 64;
 pub(crate) struct Shipping {
     /// Of the node's ranges, and whatever else it has shipped since its last order.
     archived: Regions,
-    /// To whom it has last left each range, and when. That is the node itself while it waits to be told what is archived.
-    shippers: BTreeMap<RangeId, (NodeId, Instant)>,
+    /// To whom it has last left each range, when, and how much that one still had to ship. It is the node itself while it waits to
+    /// be told what is archived.
+    shippers: BTreeMap<RangeId, (NodeId, Instant, Duration)>,
     has_order: bool,
     failed_at: Option<Instant>,
 }
@@ -52,7 +54,7 @@ impl Shipping {
         for range in &ranges {
             let latest = self.archived.latest(&range.span);
             if latest.is_none() {
-                self.shippers.entry(range.id).or_insert((context.me, now));
+                self.shippers.entry(range.id).or_insert((context.me, now, Duration::ZERO));
             }
             if replicas.get(range.id).doubts_its_log() {
                 left_to_others.add(&Region { span: range.span.clone(), times: Timestamp(0)..Timestamp::MAX });
@@ -71,11 +73,12 @@ impl Shipping {
 
     fn ships(&self, context: &Context, replicas: &Replicas, range: &Range) -> bool {
         let both = self.shippers.get(&range.id).zip(context.map.archive());
-        both.is_none_or(|(&(node, heard_at), archive)| {
+        both.is_none_or(|(&(node, heard_at, backlog), archive)| {
             let patience = context.timing.shipper_patience(archive.destination.tick);
             let is_unfit =
                 || context.is_down(node) || !replicas.get(range.id).is_followed_within(node, patience);
-            context.now() - heard_at >= patience || node != context.me && is_unfit()
+            let silence = (context.now() - heard_at).saturating_sub(context.timing.backlog_patience(backlog));
+            silence >= patience || node != context.me && is_unfit()
         })
     }
 
@@ -103,7 +106,14 @@ impl Shipping {
         }
     }
 
-    pub fn on_told(&mut self, context: &Context, from: NodeId, archive: Epoch, regions: &[Region]) {
+    pub fn on_told(
+        &mut self,
+        context: &Context,
+        replicas: &Replicas,
+        from: NodeId,
+        archive: Epoch,
+        regions: &[Region],
+    ) {
         if !self.learn(context, archive, regions) {
             return;
         }
@@ -112,7 +122,10 @@ impl Shipping {
                 let rank = |node: NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), range.id.0);
                 let is_latest = self.archived.latest(span).is_some_and(|latest| latest.end == times.end);
                 if is_latest && rank(from) < rank(context.me) {
-                    self.shippers.insert(range.id, (from, context.now()));
+                    let resolved = replicas.find(range.id).and_then(|replica| replica.resolved(context));
+                    let backlog =
+                        Duration::from_nanos(resolved.unwrap_or_default().0.saturating_sub(times.end.0));
+                    self.shippers.insert(range.id, (from, context.now(), backlog));
                 }
             }
         }

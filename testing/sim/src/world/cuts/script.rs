@@ -50,6 +50,10 @@ impl Script {
         self.world.archive.away_until = self.world.now + length;
     }
 
+    pub fn slow_archive_by(&mut self, delay: Duration) {
+        self.world.archive.delay = delay;
+    }
+
     /// Asks for the time of a cut, and does not wait.
     pub fn ask_now(&mut self, machine: u32) -> Ticket {
         self.world.ask_for_now(MachineId(machine))

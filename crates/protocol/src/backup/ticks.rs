@@ -15,12 +15,16 @@ use crate::replica::Replicas;
 
 /// So many ranges are fenced in one turn, so that no transaction waits behind all of a node's.
 const FENCES_MAX: usize = 8;
+/// But a pass over all takes at most so many turns.
+const TURNS_MAX: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Ticks {
     due_at: Option<Instant>,
     /// Someone waits for the cut at this time, which the clocks will not reach soon.
     wanted: Option<Timestamp>,
+    /// The bound of the pass that is under way. If each tick began a new one, a long pass would never end.
+    pass: Option<Timestamp>,
 }
 
 impl Ticks {
@@ -49,11 +53,14 @@ impl Ticks {
 
     /// Returns whether all ranges are fenced.
     pub(super) fn fence_some(&mut self, context: &mut Context, replicas: &mut Replicas) -> bool {
+        let pass = self.pass.take();
         let Some(tick) = context.map.archive().map(|archive| archive.destination.tick) else { return false };
         let bound = ripe_time(context).map(|time| time.round_down(tick)).max(self.wanted);
-        let Some(bound) = bound.filter(|_| !context.disk_has_stalled()) else { return true };
-        let is_done = replicas.fence_some(context, bound, FENCES_MAX) < FENCES_MAX;
+        let Some(bound) = pass.or(bound).filter(|_| !context.disk_has_stalled()) else { return true };
+        let most = FENCES_MAX.max(context.map.held_by(context.me).count().div_ceil(TURNS_MAX));
+        let is_done = replicas.fence_some(context, bound, most) < most;
         if !is_done {
+            self.pass = Some(bound);
             self.wake(context, context.now() + context.timing.lazy_sync);
         }
         is_done

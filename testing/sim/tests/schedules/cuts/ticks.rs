@@ -126,3 +126,11 @@ fn ticks_that_are_a_little_behind_an_attempt_do_not_keep_it_from_being_forgotten
     cluster.run_until(|cluster| cluster.report(1).records == 0);
     assert!(cluster.true_time() < written);
 }
+
+/// `C2-pass-begins-again`.
+#[test]
+fn ranges_are_archived_though_a_pass_over_them_takes_longer_than_a_tick() {
+    let mut cluster = cluster(&[&[1, 2, 3][..]; 40]);
+    cluster.start_backup(OPERATOR, ms(4));
+    catch_up(&mut cluster);
+}

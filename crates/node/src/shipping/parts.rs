@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-use tessera_archive::{Archive, FoundPart, PartEnd, cells_of};
+use tessera_archive::{Archive, FoundPart, PartEnd, Sealed, cells_of};
 use tessera_model::{Cell, Span, Version};
 use tessera_protocol::backup::{BaseChunk, BaseRead};
 
 use super::slices::NEVER_RESUMED;
 use super::yielding::Stopwatch;
-use super::{Link, Question, ShippingError};
+use super::{Job, Link, Question, ShippingError};
 use crate::Meter;
 use crate::inbox::Command;
 
@@ -20,6 +20,7 @@ const PART_CHUNKS: u64 = 64;
 const COPY_RATE_PARTS: u64 = 4;
 /// On crowded cores they get this part of that.
 const CROWDED_PARTS: u32 = 4;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 /// Gives up without an error if the node can no longer read the span, or need not. The parts that it has stored stand alone.
 pub(super) fn write_base(
@@ -42,7 +43,7 @@ pub(super) fn write_base(
     };
     for mut left in cells_of(span) {
         while !left.is_empty() {
-            let Some(part) = write_part(link, archive, &left, &mut read)? else { return Ok(()) };
+            let Some(part) = write_part(link, archive, &left, &mut read, &is_wanted)? else { return Ok(()) };
             left.start = part.cells.end.clone();
             stored(part);
         }
@@ -57,6 +58,7 @@ fn write_part(
     archive: &Archive,
     cells: &Range<Cell>,
     read: &mut impl FnMut(&Cell) -> Option<BaseChunk>,
+    is_wanted: impl Fn() -> bool,
 ) -> Result<Option<FoundPart>, ShippingError> {
     let Some(mut chunk) = read(&cells.start) else { return Ok(None) };
     let BaseChunk { from, mut to, mut horizon, .. } = chunk;
@@ -72,7 +74,9 @@ fn write_part(
         (to, horizon, chunk) = (to.max(next.to), horizon.max(next.horizon), next);
     };
     let mut object = part.finish(PartEnd { cell: end.clone(), to, resumed: NEVER_RESUMED, horizon })?;
-    archive.put(&mut object)?;
+    if !insist_on_storing(link, archive, &mut object, is_wanted)? {
+        return Ok(None);
+    }
     link.meters.add(Meter::ArchivedBaseBytes, object.bytes());
     Ok(Some(FoundPart {
         cells: cells.start.clone()..end,
@@ -80,6 +84,29 @@ fn write_part(
         writer: link.me,
         bytes: object.bytes(),
     }))
+}
+
+/// Waits out an outage, since the next try at the base would begin at its first row. Returns false once it is no longer wanted.
+fn insist_on_storing(
+    link: &Link,
+    archive: &Archive,
+    part: &mut Sealed,
+    is_wanted: impl Fn() -> bool,
+) -> Result<bool, ShippingError> {
+    loop {
+        match archive.put(part) {
+            Err(error) if !error.is_of_access() => return Err(error.into()),
+            stored => {
+                if link.note(Job::Bases, stored.map_err(Into::into)).is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        thread::sleep(PAUSE_AFTER_FAILURE);
+        if !is_wanted() {
+            return Ok(false);
+        }
+    }
 }
 
 fn time_for(link: &Link, chunk: &BaseChunk) -> Duration {

@@ -1,6 +1,7 @@
 //! A cluster that ships to an archive, and the commands that read it.
 
 mod bank;
+mod bases;
 mod losses;
 mod old_archives;
 mod parking;

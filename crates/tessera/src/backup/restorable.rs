@@ -23,8 +23,8 @@ const NOW_PATIENCE: Duration = Duration::from_secs(15);
 const ASKED_EVERY: Duration = Duration::from_millis(100);
 const SHOWN_EVERY: Duration = Duration::from_secs(5);
 
-/// What a node says of a range.
-type Word<'a> = (NodeId, &'a pb::ArchivedSpan);
+/// What a node says of a range, and whether it can write to the archive.
+type Word<'a> = (NodeId, &'a pb::ArchivedSpan, bool);
 
 pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Result<Timestamp> {
     let none = || Exit::Refused.because("the cluster has no archive; set one with `tessera backup start`");
@@ -42,10 +42,10 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
                 let has_its_keys = |span: &&pb::ArchivedSpan| {
                     *span.start == *range.span.start && *span.end == *range.span.end
                 };
-                Some((node, archive.spans.iter().find(has_its_keys)?))
+                Some((node, archive.spans.iter().find(has_its_keys)?, archive.failure.is_empty()))
             };
             let words: Vec<_> = range.holders().into_iter().filter_map(word_of).collect();
-            let windows = words.iter().filter_map(|(_, span)| {
+            let windows = words.iter().filter_map(|(_, span, _)| {
                 Some((span.base.filter(|base| base.from >= base_from)?.to, span.until))
             });
             match windows.max_by_key(|&(_, end)| end) {
@@ -110,9 +110,20 @@ async fn ask_now(cluster: &mut Cluster, since: Epoch) -> Result<u64> {
     }
 }
 
-/// Keeps to the holder that it has asked for as long as that is fit, and reminds it, since it may have restarted.
+/// Keeps to the holder that was asked, unless that cannot write to the archive and another can.
 ///
 /// It prefers one that did not write the last base, so that verifying the archive compares two replicas.
+fn choose_writer(words: &[Word], asked: Option<NodeId>) -> Option<NodeId> {
+    let bases = words.iter().filter_map(|(_, span, _)| span.base);
+    let last = bases.max_by_key(|base| base.from).map(|base| NodeId(base.writer));
+    let fit = words.iter().filter(|(_, span, _)| span.resolved > 0);
+    let merit = |&&(node, _, can_write): &&Word| {
+        (can_write, Some(node) == asked, Some(node) != last, fastrand::u32(..))
+    };
+    fit.max_by_key(merit).map(|&(node, ..)| node)
+}
+
+/// It reminds the writer now and then, since that may have restarted.
 async fn order_base(
     map: &Map,
     range: &Range,
@@ -120,18 +131,8 @@ async fn order_base(
     from: u64,
     writers: &mut HashMap<RangeId, (NodeId, Instant)>,
 ) {
-    let last = words
-        .iter()
-        .filter_map(|(_, span)| span.base)
-        .max_by_key(|base| base.from)
-        .map(|base| NodeId(base.writer));
     let asked = writers.get(&range.id).copied();
-    let fit = words.iter().filter(|(_, span)| span.resolved > 0).map(|&(node, _)| node);
-    let Some(writer) =
-        fit.max_by_key(|&node| (asked.is_some_and(|it| it.0 == node), Some(node) != last, fastrand::u32(..)))
-    else {
-        return;
-    };
+    let Some(writer) = choose_writer(words, asked.map(|(node, _)| node)) else { return };
     if asked.is_none_or(|(node, at)| node != writer || at.elapsed() >= SHOWN_EVERY)
         && let Some(member) = map.member(writer)
     {
@@ -139,5 +140,20 @@ async fn order_base(
         _ = ask(&member.profile.client_address, PATIENCE, async |admin| admin.write_base(request).await)
             .await;
         writers.insert(range.id, (writer, Instant::now()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holder_that_cannot_write_to_the_archive_is_asked_only_if_none_can() {
+        let span = pb::ArchivedSpan { resolved: 1, ..Default::default() };
+        let [asked, other] = [1, 2].map(NodeId);
+        for (can_write, chosen) in [([true, true], asked), ([false, true], other), ([false, false], asked)] {
+            let words = [(asked, &span, can_write[0]), (other, &span, can_write[1])];
+            assert_eq!(choose_writer(&words, Some(asked)), Some(chosen));
+        }
     }
 }

@@ -22,6 +22,7 @@ mod format;
 mod import;
 mod join;
 mod label;
+mod lineage;
 mod location;
 mod notes;
 mod parked;

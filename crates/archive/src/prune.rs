@@ -21,6 +21,17 @@ fn by_object(slices: &[Arc<Stored<Slice>>]) -> impl Iterator<Item = &[Arc<Stored
     slices.chunk_by(|a, b| Arc::ptr_eq(&a.object, &b.object))
 }
 
+/// Keeps the problems of sound objects that disagree, and fails for any other.
+fn put_aside(all: &mut Vec<Error>) -> impl FnMut(Error) -> Result<()> {
+    |problem| match problem {
+        Error::SlicesDiffer { .. } | Error::BasesDiffer { .. } => {
+            all.push(problem);
+            Ok(())
+        }
+        _ => Err(problem),
+    }
+}
+
 impl Archive {
     /// Deletes repeats, and what no time within `keep` needs. It counts back from the newest time that can be restored, or from
     /// `now` if that is earlier, so a wrong clock can only make it delete less.
@@ -37,17 +48,22 @@ impl Archive {
 
     /// Deletes what lies behind each key's newest verified base that ends by `keep_from`. No later cut or feed needs it.
     ///
-    /// It verifies those bases itself, and deletes nothing if any of them, or of the slices between, is wrong.
+    /// It verifies those bases itself, and deletes nothing if any of them, or of the slices between, is damaged. Objects that
+    /// disagree count as a gap, and stop it until two nodes' later bases agree.
     /// The newest time that can be restored always stays, however old it is.
     pub fn prune(&self, keep_from: Timestamp) -> Result<Pruned> {
         let (parts, mut pruned) = (self.parts(Timestamp::MAX, &mut Err)?, Pruned::default());
-        let coverage = self.survey(Timestamp(0), &mut Err, |_, _, _| Ok(()))?;
-        let Some(newest) = self.windows_of(&parts, &coverage)?.restorable.pop() else { return Ok(pruned) };
+        let (mut disputes, mut differences) = (Vec::new(), Vec::new());
+        let coverage = self.survey(Timestamp(0), &mut put_aside(&mut disputes), |_, _, _| Ok(()))?;
+        let Some(newest) = self.windows_of(&parts, &coverage)?.restorable.pop() else {
+            return disputes.into_iter().next().map_or(Ok(pruned), Err);
+        };
         let (parts, mut kept): (Vec<_>, _) =
             parts.into_iter().partition(|part| part.to <= keep_from.min(*newest.end()));
-        let verified = self.derive(&parts, &coverage, Timestamp(0), &mut Err, drop)?;
+        let lineage = self.derive(&parts, &coverage, Timestamp(0), &mut put_aside(&mut differences), drop)?;
+        let verified = lineage.verified().map_err(|number| differences.swap_remove(number))?;
         let Some(before) = verified.iter().map(|(_, &index)| parts[index].to).max() else {
-            return Ok(pruned);
+            return disputes.into_iter().next().map_or(Ok(pruned), Err);
         };
 
         let mut superseded = Vec::new();
@@ -64,8 +80,13 @@ impl Archive {
         // A feed that begins at the oldest time looks just before it, for a resumption.
         needed.add(&Region::all_keys(Timestamp(before.0.saturating_sub(1))..Timestamp::MAX), Timestamp(0));
 
-        // This comes first, so that a reader can tell what was pruned from what was lost.
-        self.put_note(NoteKind::Pruned, before.0, &[])?;
+        let is_over =
+            |it: &Error| matches!(it, Error::SlicesDiffer { region, .. } if !needed.touches(region));
+        disputes.into_iter().find(|dispute| !is_over(dispute)).map_or(Ok(()), Err)?;
+
+        // This comes first, so that a reader can tell what was pruned from what was lost. But a full archive must first make room.
+        let note = || self.put_note(NoteKind::Pruned, before.0, &[]);
+        let mut noted = note();
         self.delete(superseded.iter().map(|part| &*part.object), &mut pruned)?;
         // A range that was stuck gets a base long before its slices have caught up, and those are made of what is parked.
         let kept_times = Region::all_keys(Timestamp(before.0.saturating_sub(1))..*newest.end());
@@ -73,11 +94,13 @@ impl Archive {
             self.prune_parked(before, &mut pruned)?;
         }
         for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
+            noted = noted.or_else(|_| note());
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;
             let unneeded =
                 by_object(&slices).filter(|all| !all.iter().any(|slice| needed.touches(&slice.region)));
             self.delete(unneeded.map(|slices| &*slices[0].object), &mut pruned)?;
         }
+        noted.or_else(|_| note())?;
         Ok(pruned)
     }
 

@@ -9,10 +9,11 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use rangemap::RangeMap;
-use tessera_model::{Cell, NodeId, Timestamp};
+use tessera_model::{Cell, Timestamp};
 
 use crate::error::{OnProblem, despite_deletions, require};
-use crate::format::head::{Part, Slice, Stored};
+use crate::format::head::{Part, Stored};
+use crate::lineage::{Lineage, Step};
 use crate::read::overlay::Basis;
 use crate::read::section::ahead;
 use crate::read::sort::Sorted;
@@ -65,8 +66,6 @@ struct Last {
     index: usize,
     /// How often those cells have been compared.
     round: usize,
-    /// The one node that has written all their parts since a gap.
-    sole_writer: Option<NodeId>,
 }
 
 impl Archive {
@@ -173,10 +172,8 @@ impl Archive {
         Ok(())
     }
 
-    /// Compares each part with those before it, and returns the index of each cell's newest *verified* part.
+    /// Compares each part with those before it. The result means nothing after any problem but a difference.
     ///
-    /// That is one which follows from its predecessor. Nothing follows across a gap, so after one it also takes two
-    /// nodes' parts that agree. The result means nothing if there was a problem.
     /// Parts that end before `compared` are taken to follow, and `on_compared` is told as that time rises.
     pub(crate) fn derive(
         &self,
@@ -185,34 +182,34 @@ impl Archive {
         compared: Timestamp,
         on_problem: OnProblem,
         mut on_compared: impl FnMut(Timestamp),
-    ) -> Result<RangeMap<Cell, usize>> {
-        let (mut lasts, mut verified) = (RangeMap::<Cell, Last>::new(), RangeMap::new());
+    ) -> Result<Lineage> {
+        let (mut lasts, mut lineage) = (RangeMap::<Cell, Last>::new(), Lineage::default());
         // The comparisons of a round share no cell, so one pass over the slices serves them all.
         let mut rounds = Vec::<Vec<_>>::new();
         for (index, part) in parts.iter().enumerate() {
             let (writer, mut next) = (part.object.origin.writer, Vec::new());
             for (cells, last) in divide(&lasts, &part.cells) {
-                let Some(&Last { index: older, round, sole_writer }) = last else {
-                    next.push((cells, Last { index, round: 0, sole_writer: None }));
+                let mut note = |step| lineage.push(cells.clone(), index, writer, step);
+                let Some(&Last { index: older, round }) = last else {
+                    note(Step::First);
+                    next.push((cells, Last { index, round: 0 }));
                     continue;
                 };
                 let older = &parts[older];
                 let basis = Basis { part: older.clone(), cells: cells.clone(), at: older.to.max(part.to) };
                 if older.resumed != part.resumed || coverage.gap(&basis.region(), part.resumed).is_some() {
-                    next.push((cells, Last { index, round, sole_writer: Some(writer) }));
+                    note(Step::AfterGap);
+                    next.push((cells, Last { index, round }));
                     continue;
                 }
                 rounds.resize_with(rounds.len().max(round + 1), Vec::new);
-                rounds[round].extend((part.to >= compared).then_some((basis, part)));
-                let sole_writer = sole_writer.filter(|&sole| sole == writer);
-                if sole_writer.is_none() {
-                    verified.insert(cells.clone(), index);
-                }
-                next.push((cells, Last { index, round: round + 1, sole_writer }));
+                let link = note(Step::Follows);
+                rounds[round].extend((part.to >= compared).then_some((basis, (part, link))));
+                next.push((cells, Last { index, round: round + 1 }));
             }
             lasts.extend(next);
         }
-        while let Some(first) = rounds.iter().flatten().map(|(_, newer)| newer.to).min() {
+        while let Some(first) = rounds.iter().flatten().map(|(_, (newer, _))| newer.to).min() {
             on_compared(first);
             let mut round = rounds.remove(0);
             round.sort_by(|a, b| a.0.cells.start.cmp(&b.0.cells.start));
@@ -220,15 +217,22 @@ impl Archive {
             let compared = despite_deletions(|| self.overlay(&bases)).and_then(|mut overlay| {
                 let pairs = self.progress().count("comparing part", bases.iter().zip(newer));
                 pairs
-                    .map(|(older, newer)| self.compare(older, newer, &mut overlay))
+                    .map(|(older, (newer, link))| {
+                        Ok(self.compare(older, newer, &mut overlay)?.map(|it| (link, it)))
+                    })
                     .collect::<Result<Vec<_>>>()
             });
             match compared {
-                Ok(differences) => differences.into_iter().flatten().try_for_each(&mut *on_problem)?,
+                Ok(differences) => {
+                    for (link, difference) in differences.into_iter().flatten() {
+                        lineage.note_difference(link);
+                        on_problem(difference)?;
+                    }
+                }
                 Err(error) => on_problem(error)?,
             }
         }
-        Ok(verified)
+        Ok(lineage)
     }
 
     /// The first difference between the cuts that two parts give.

@@ -129,3 +129,18 @@ fn a_bucket_that_answers_no_range_fails_the_probe() {
     fails_with(Archive::open(URL, gateway.options.clone()), &["no archive"]);
     assert!(probe.run(URL, CLUSTER, gateway.options.clone()).unwrap());
 }
+
+#[test]
+fn a_full_bucket_is_pruned_and_then_takes_the_note_of_that() {
+    let gateway = Gateway::start();
+    let archive = Archive::create(URL, CLUSTER, gateway.options.clone()).unwrap();
+    [10..40, 40..90].into_iter().for_each(|times| _ = ship(&archive, 1, all(times), &[]));
+    [10, 50].into_iter().for_each(|at| _ = base(at).write(&archive, &[]));
+    let mut is_full = true;
+    gateway.set(move |head| {
+        is_full &= !head.starts_with("DELETE") && !head.contains("?delete");
+        (is_full && head.starts_with("PUT")).then_some(("403 Forbidden", "<Code>QuotaExceeded</Code>"))
+    });
+    assert_eq!(archive.prune(Timestamp(80)).unwrap().objects, 3);
+    fails_with(cut(&archive, 20), &["pruned"]);
+}

@@ -34,3 +34,34 @@ fn a_prune_counts_back_from_the_archives_own_time_if_the_clock_is_later() {
         assert_eq!(restorable(&archive), [oldest..=90]);
     }
 }
+
+#[test]
+fn a_wrong_base_is_pruned_once_two_nodes_later_bases_agree() {
+    let ((_folder, archive), right) = (fresh(), [put(5, "a", "1")]);
+    ship(&archive, 1, all(10..90), &[]);
+    base(10).write(&archive, &right);
+    Base { writer: 3, ..base(20) }.write(&archive, &[put(5, "a", "9")]);
+    for at in [30, 40] {
+        Base { writer: 1, ..base(at) }.write(&archive, &right);
+        fails_with(archive.prune(Timestamp(80)), &["does not follow"]);
+    }
+    Base { writer: 2, ..base(50) }.write(&archive, &right);
+    archive.prune(Timestamp(80)).unwrap();
+    assert_eq!((restorable(&archive), problems(&archive)), (vec![50..=90], vec![]));
+}
+
+#[test]
+fn slices_that_disagree_are_pruned_once_two_nodes_later_bases_agree() {
+    let (_folder, archive) = fresh();
+    base(10).write(&archive, &[]);
+    ship(&archive, 1, all(10..100), &[]);
+    ship(&archive, 3, all(20..30), &[put(25, "a", "made up")]);
+    ship(&archive, 1, all(100..190), &[]);
+    for at in [110, 120] {
+        Base { writer: 1, ..base(at) }.write(&archive, &[]);
+        fails_with(archive.prune(Timestamp(180)), &["disagree"]);
+    }
+    Base { writer: 2, ..base(130) }.write(&archive, &[]);
+    archive.prune(Timestamp(180)).unwrap();
+    assert_eq!((restorable(&archive), problems(&archive)), (vec![130..=190], vec![]));
+}

@@ -4,13 +4,14 @@
 
 mod answers;
 mod entries;
+mod sweep;
 
 use std::fs::{DirBuilder, Metadata};
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -27,7 +28,7 @@ use url::Url;
 
 use crate::archive::LABEL;
 use crate::location::{is_name, parse_url};
-use crate::{Error, Location, Options, Result};
+use crate::{Error, Location, Options, Pruned, Result};
 
 /// How many reads are under way at once.
 pub const READS_MAX: usize = 64;
@@ -304,6 +305,20 @@ impl Bucket {
             } else {
                 return to.complete().await.map(drop).map_err(|error| self.failed(name, error));
             }
+        }
+    }
+
+    /// As [`sweep::sweep`] says. A bucket has nothing of the kind.
+    pub fn sweep(&self, folder: &str, before: SystemTime, pruned: &mut Pruned) -> Result<()> {
+        if !self.is_folder() {
+            return Ok(());
+        }
+        let path = self.url.to_file_path().expect("the URL of a folder has no host").join(folder);
+        match sweep::sweep(&path, before, pruned) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(Error::Unreachable { object: self.url_of(folder), cause: error.to_string() })
+            }
+            _ => Ok(()),
         }
     }
 

@@ -8,7 +8,7 @@ use crate::archive::LABEL;
 use crate::format::name;
 use crate::{Archive, Pruned, Result};
 
-const FOLDER: &str = "parked";
+pub(crate) const FOLDER: &str = "parked";
 
 /// `end` is above the times of all its writes.
 fn name_of((end, checksum): (Timestamp, u64)) -> String {

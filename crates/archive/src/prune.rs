@@ -2,13 +2,14 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tessera_model::Timestamp;
 
 use crate::format::head::{Object, Slice, Stored};
+use crate::format::name;
 use crate::region::{Coverage, divide, span_of};
-use crate::{Archive, Error, NoteKind, Region, Result};
+use crate::{Archive, Error, NoteKind, Region, Result, parked};
 
 /// What was deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,7 +44,11 @@ impl Archive {
         // A reader may still be at work on what was joined in the last period.
         let (old, repeats) =
             (self.prune(now - keep)?, self.prune_repeats(Timestamp(0)..now - self.period())?);
-        Ok(Pruned { objects: old.objects + repeats.objects, bytes: old.bytes + repeats.bytes })
+        let mut pruned = Pruned { objects: old.objects + repeats.objects, bytes: old.bytes + repeats.bytes };
+        for folder in [name::SLICES, name::BASES, parked::FOLDER] {
+            self.bucket.sweep(folder, UNIX_EPOCH + Duration::from_nanos((now - keep).0), &mut pruned)?;
+        }
+        Ok(pruned)
     }
 
     /// Deletes what lies behind each key's newest verified base that ends by `keep_from`. No later cut or feed needs it.

@@ -12,7 +12,7 @@ use rangemap::RangeMap;
 use tessera_model::{Cell, Timestamp};
 
 use crate::error::{OnProblem, despite_deletions, require};
-use crate::format::head::{Part, Stored};
+use crate::format::head::{Part, Slice, Stored};
 use crate::lineage::{Lineage, Step};
 use crate::read::overlay::Basis;
 use crate::read::section::ahead;

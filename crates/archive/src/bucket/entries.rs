@@ -9,13 +9,17 @@ pub fn entries(folder: &Path, after: &str) -> Result<Vec<(String, Metadata)>> {
     let mut all = Vec::new();
     for entry in unless_absent(|| fs::read_dir(folder))?.into_iter().flatten() {
         let entry = entry?;
-        // An upload that has not ended has a `#` in its name.
-        let name = entry.file_name().into_string().ok().filter(|name| **name > *after && !name.contains('#'));
+        let name = entry.file_name().into_string().ok().filter(|name| **name > *after && !is_upload(name));
         if let Some(name) = name {
             all.extend(unless_absent(|| fs::metadata(entry.path()))?.map(|metadata| (name, metadata)));
         }
     }
     Ok(all)
+}
+
+/// The library writes an object under such a name, until it is whole.
+pub fn is_upload(name: &str) -> bool {
+    name.contains('#')
 }
 
 /// It looks twice, since all is absent for a moment while a share is mounted again.

@@ -1,6 +1,7 @@
 //! A prune deletes nothing that may still be needed.
 
-use std::time::Duration;
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tessera_model::Timestamp;
 
@@ -64,4 +65,20 @@ fn slices_that_disagree_are_pruned_once_two_nodes_later_bases_agree() {
     Base { writer: 2, ..base(130) }.write(&archive, &[]);
     archive.prune(Timestamp(180)).unwrap();
     assert_eq!((restorable(&archive), problems(&archive)), (vec![130..=190], vec![]));
+}
+
+#[test]
+fn a_prune_of_a_folder_leaves_no_old_upload_and_no_empty_period() {
+    let (folder, archive) = fresh();
+    [10..100, 100..190].into_iter().for_each(|times| _ = ship(&archive, 1, all(times), &[]));
+    [10, 150].into_iter().for_each(|at| _ = base(at).write(&archive, &[]));
+    let periods = || fs::read_dir(folder.path().join("slices")).unwrap().map(|it| it.unwrap().path());
+    let uploads = [periods().min().unwrap().join("old#1"), folder.path().join("bases/old#1")];
+    uploads.iter().for_each(|it| fs::File::create(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
+    let under_way = folder.path().join("bases/new#1");
+    fs::write(&under_way, "").unwrap();
+
+    archive.prune_keeping(Duration::from_nanos(30), Timestamp(190)).unwrap();
+    assert!(periods().count() == 1 && !uploads.iter().any(|it| it.exists()) && under_way.exists());
+    assert_eq!(restorable(&archive), [150..=190]);
 }

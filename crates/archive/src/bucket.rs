@@ -4,6 +4,7 @@
 
 mod answers;
 mod entries;
+mod patience;
 mod sweep;
 
 use std::fs::{DirBuilder, Metadata};

@@ -7,11 +7,12 @@ use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use reqwest::{Method, StatusCode};
 use tower_http::follow_redirect::RequestUri;
 use url::Url;
+
+use super::patience;
 
 #[derive(Debug)]
 pub struct CheckingConnector;
@@ -37,7 +38,7 @@ impl From<FalseAnswer> for HttpError {
 
 impl HttpConnector for CheckingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(CheckingClient(patience::connect(options)?)))
     }
 }
 

@@ -144,3 +144,16 @@ fn a_full_bucket_is_pruned_and_then_takes_the_note_of_that() {
     assert_eq!(archive.prune(Timestamp(80)).unwrap().objects, 3);
     fails_with(cut(&archive, 20), &["pruned"]);
 }
+
+#[test]
+fn a_large_upload_may_take_longer_than_any_other_request() {
+    let gateway = Gateway::start();
+    let mut options = gateway.options.clone();
+    options.variables.push(("AWS_TIMEOUT".into(), "5s".into()));
+    let archive = Archive::create(URL, CLUSTER, options).unwrap();
+    gateway.set(|head| {
+        std::thread::sleep(std::time::Duration::from_secs(if head.starts_with("PUT") { 6 } else { 0 }));
+        None
+    });
+    archive.park((Timestamp(1), 1), &vec![7; 6 << 20]).unwrap();
+}

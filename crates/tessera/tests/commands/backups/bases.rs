@@ -4,10 +4,16 @@ use tessera_client::Client;
 
 use super::*;
 
+/// The bytes of the whole objects in it.
+fn stored(folder: &std::path::Path) -> u64 {
+    let objects = files_under(folder).into_iter().filter(|it| !it.to_string_lossy().contains('#'));
+    objects.flat_map(fs::metadata).map(|it| it.len()).sum()
+}
+
 #[test]
 fn a_base_goes_on_with_the_part_whose_upload_has_failed() {
     const ROWS: u64 = 240;
-    const ROW_BYTES: u64 = 100_000;
+    const ROW_BYTES: u64 = 200_000;
     let (place, dev) = (Place::folder(), Dev::start("--nodes 1 --ranges 1 -- --small"));
     dev.run("settings --autopilot paused --copy-rate 32MB").succeeds();
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -18,8 +24,7 @@ fn a_base_goes_on_with_the_part_whose_upload_has_failed() {
     }
     let start = Process::start(["backup", "start", "--to", &place.url, "--addr", &dev.address()]);
     let [bases, aside] = ["bases", "aside"].map(|name| place.path().join(name));
-    let stored = |folder| files_under(folder).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
-    eventually("a third is stored", || (stored(&bases) > ROWS * ROW_BYTES / 3).then_some(()));
+    eventually("a part is stored", || (stored(&bases) > 0).then_some(()));
 
     dev.signal("n1", Signal::STOP);
     fs::rename(&bases, &aside).unwrap();

@@ -130,7 +130,7 @@ fn ticks_that_are_a_little_behind_an_attempt_do_not_keep_it_from_being_forgotten
 /// `C2-pass-begins-again`.
 #[test]
 fn ranges_are_archived_though_a_pass_over_them_takes_longer_than_a_tick() {
-    let mut cluster = cluster(&[&[1, 2, 3][..]; 40]);
-    cluster.start_backup(OPERATOR, ms(4));
+    let mut cluster = cluster(&[&[1, 2, 3][..]; 10]);
+    cluster.start_backup(OPERATOR, ms(1));
     catch_up(&mut cluster);
 }

@@ -22,7 +22,7 @@ fn a_base_goes_on_with_the_part_whose_upload_has_failed() {
         let value = Vec::from_iter((0..ROW_BYTES).map(|_| fastrand::u8(..)));
         runtime.block_on(client.put(format!("row/{row:03}"), value)).unwrap();
     }
-    let start = Process::start(["backup", "start", "--to", &place.url, "--addr", &dev.address()]);
+    let mut start = Process::start(["backup", "start", "--to", &place.url, "--addr", &dev.address()]);
     let [bases, aside] = ["bases", "aside"].map(|name| place.path().join(name));
     eventually("a part is stored", || (stored(&bases) > 0).then_some(()));
 

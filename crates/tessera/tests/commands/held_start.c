@@ -5,9 +5,13 @@
 #include <dlfcn.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 DIR *opendir(const char *path) {
-    while (strstr(path, "current/journal") && access(getenv("HELD_START"), F_OK) == 0) usleep(10000);
+    char thread[16];
+    prctl(PR_GET_NAME, thread);
+    int is_held = strcmp(thread, "replay") == 0 && strstr(path, "current/journal");
+    while (is_held && access(getenv("HELD_START"), F_OK) == 0) usleep(10000);
     return ((DIR *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
 }

@@ -118,10 +118,11 @@ fn a_revoked_key_of_a_node_that_is_no_member_cannot_join() {
     let line = format!(
         "serve --name old1 --data-dir {root}/old1 --listen 127.0.0.1:{port} --join {seed} --certs {root}/certs/old1"
     );
-    let _node = Process::start(line.split(' '));
+    tessera(&line).fails(77, "this node was removed");
     dev.wait_for_log("n1", "the certificate of old1, which was removed from the cluster or revoked");
     assert!(!dev.run("status").succeeds().contains("old1"));
     dev.run("cert revoke old1 --undo").succeeds();
+    let _node = Process::start(line.split(' '));
     eventually("it joins", || dev.run("status").succeeds().contains("old1").then_some(()));
 }
 
@@ -170,6 +171,18 @@ async fn the_archive_tells_the_feed_s_server_and_a_restored_cluster() {
     run_as("wallet", "get acct/1").fails(8, REVOKED);
 }
 
+fn feed_channel(dev: &Dev, holder: &str, address: &str) -> tonic::transport::Channel {
+    let (tls, address) = (Tls::load(dev.certs(holder)).unwrap(), address.to_owned());
+    let endpoint = tonic::transport::Endpoint::try_from(format!("http://{address}")).unwrap();
+    endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
+        let (tls, address) = (tls.clone(), address.clone());
+        async move {
+            let socket = tokio::net::TcpStream::connect(&address).await?;
+            tls.connect(tessera_access::Port::Feed, &address, socket).await.map(hyper_util::rt::TokioIo::new)
+        }
+    }))
+}
+
 #[tokio::test]
 async fn the_feed_s_server_reads_no_call_of_a_revoked_caller_and_no_large_question() {
     use tonic::Code;
@@ -184,7 +197,7 @@ async fn the_feed_s_server_reads_no_call_of_a_revoked_caller_and_no_large_questi
     let (_server, address) =
         serve(&format!("feed serve --from file://{root}/archive --certs {root}/certs/feed1"));
     let ask = async |holder, bytes| {
-        let channel = tessera_client::channel(&address, Tls::load(dev.certs(holder)).ok().as_ref()).unwrap();
+        let channel = feed_channel(&dev, holder, &address);
         let message_request = Some(MessageRequest::ListServices("x".repeat(bytes)));
         let question = stream::iter([ServerReflectionRequest { message_request, ..Default::default() }]);
         let mut answers = ServerReflectionClient::new(channel).server_reflection_info(question).await?;

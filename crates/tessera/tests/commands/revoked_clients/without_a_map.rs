@@ -119,8 +119,7 @@ async fn the_feed_s_server_serves_nobody_until_its_archive_says_who_is_revoked()
     let (_server, address) =
         serve(&format!("feed serve --from file://{root}/archive --certs {root}/certs/feed1"));
     let follow = async |holder| {
-        let tls = Tls::load(dev.certs(holder)).unwrap();
-        let mut feed = FeedClient::new(tessera_client::channel(&address, Some(&tls)).unwrap());
+        let mut feed = FeedClient::new(feed_channel(&dev, holder, &address));
         let request = pb::FollowRequest { prefixes: vec!["acct/".into()], ..Default::default() };
         feed.follow(request).await.map_or_else(|status| status.code(), |_| Code::Ok)
     };

@@ -96,7 +96,7 @@ fn copies_beside_a_stuck_attempt_leave_no_gap() {
         withhold_parts(&mut cluster);
         cluster.append(7, &["k0", "k1"]);
         cluster.run_for(FORGETTING * 2);
-        (0..rounds).for_each(|_| copy_to_all(&mut cluster, |cluster| _ = cluster.commit(7, &["k0x"])));
+        (0..rounds).for_each(|_| copy_to_all(&mut cluster, |cluster| cluster.commit(7, &["k0x"])));
         finish_without_a_gap(cluster);
     }
 }

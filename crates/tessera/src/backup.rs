@@ -41,8 +41,14 @@ pub enum Command {
         without: Vec<String>,
     },
     /// Write nothing more to the archive, which stays as it is
+    ///
+    /// It first waits for a minute at most until the archive has all that was answered so far, and refuses if it has not.
     #[command(after_help = "Example:\n  tessera backup stop")]
-    Stop,
+    Stop {
+        /// Stop after ten seconds even so. The nodes then delete the writes that they have not shipped
+        #[arg(long)]
+        force: bool,
+    },
     /// Wait until the archive has all that was answered so far, and print a time that has it
     #[command(after_help = "Example:\n  tessera backup now --json")]
     Now {
@@ -79,7 +85,7 @@ pub enum Command {
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     match command {
         Command::Start { to, tick, without } => control::start(&to, tick, &without, common).await,
-        Command::Stop => control::stop(common).await,
+        Command::Stop { force } => control::stop(force, common).await,
         Command::Now { base } => control::now(base, common).await,
         Command::Verify { resume, source } => {
             upkeep::verify(source, resume.unwrap_or_default(), common).await

@@ -22,7 +22,8 @@ use crate::output::{note, some_of};
 /// Longer than a node waits for the archive.
 const PROBE_PATIENCE: Duration = Duration::from_secs(60);
 /// For so long, and two ticks, `stop` waits for the last writes to be archived.
-const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const STOP_PATIENCE: Duration = Duration::from_secs(60);
+const FORCED_STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common: &Common) -> Result<()> {
     let url = url.parse::<Location>()?.to_string();
@@ -55,7 +56,7 @@ pub async fn now(new_base: bool, common: &Common) -> Result<()> {
     Ok(())
 }
 
-pub async fn stop(common: &Common) -> Result<()> {
+pub async fn stop(force: bool, common: &Common) -> Result<()> {
     let mut cluster = Cluster::open(&common.addr).await?;
     let is_current = cluster.catch_up().await;
     let Some(to) = cluster.map.archive().map(|setting| setting.destination.clone()) else {
@@ -67,15 +68,32 @@ pub async fn stop(common: &Common) -> Result<()> {
         common.print(json!({"at": null}), "The cluster has no archive.");
         return Ok(());
     };
-    let last = tokio::time::timeout(STOP_PATIENCE + 2 * to.tick, wait_until_restorable(&mut cluster, false));
-    let mut at = last.await.ok().transpose()?;
-    cluster.change(Change::StopBackup(pb::StopBackup {}), |map| map.archive().is_none()).await?;
-    if let Some(last) = at {
-        let request = pb::ConfirmCutRequest { archive: Some(in_contract(&to)), at: last.0, closes: true };
-        if let Err(status) = confirm::confirm(&cluster, request, PROBE_PATIENCE).await {
-            note(format_args!("warning: the last cut was not found in the archive: {}", status.message()));
-            at = None;
+    let patience = if force { FORCED_STOP_PATIENCE } else { STOP_PATIENCE } + 2 * to.tick;
+    let request =
+        |at: Timestamp, closes| pb::ConfirmCutRequest { archive: Some(in_contract(&to)), at: at.0, closes };
+    let last = match tokio::time::timeout(patience, wait_until_restorable(&mut cluster, false))
+        .await
+        .ok()
+        .transpose()?
+    {
+        Some(at) => match confirm::confirm(&cluster, request(at, false), PROBE_PATIENCE).await {
+            Ok(()) => Ok(at),
+            Err(status) => Err(format!("the last cut was not found in the archive ({})", status.message())),
+        },
+        None => Err("the archive still lacks the last writes".into()),
+    };
+    let at = match last {
+        Err(why) if !force => {
+            let advice = "run `tessera backup now`, which waits for the last writes, or stop with --force";
+            return Err(Exit::Refused.because(format!("the backup goes on, since {why}; {advice}")));
         }
+        last => last.inspect_err(|why| note(format_args!("warning: {why}"))).ok(),
+    };
+    cluster.change(Change::StopBackup(pb::StopBackup {}), |map| map.archive().is_none()).await?;
+    if let Some(at) = at
+        && let Err(status) = confirm::confirm(&cluster, request(at, true), PROBE_PATIENCE).await
+    {
+        note(format_args!("warning: the archive was not marked as closed: {}", status.message()));
     }
     let end = match at {
         Some(at) => format!("It can restore {}", time::show(at)),

@@ -37,7 +37,26 @@ fn backup_now_names_only_a_time_that_the_archive_has() {
     files_under(&place.path().join("bases")).iter().for_each(|file| fs::write(file, "x").unwrap());
     dev.run("backup now").fails(4, "is damaged");
     eventually("a node raises an alarm", || health(&dev).to_string().contains("is damaged").then_some(()));
-    assert!(dev.json("backup stop")["at"].is_null());
+    dev.run("backup stop").fails(4, "is damaged");
+    assert!(dev.json("backup stop --force")["at"].is_null());
+}
+
+#[test]
+fn backup_stop_gives_up_no_unshipped_write_unless_it_is_forced() {
+    let mut place = Place::folder();
+    let (dev, mut bank, _) = start("--nodes 3 --ranges 2", &place);
+    place.go_away();
+    bank.wait_for_transfers(100);
+    bank.close();
+    dev.run("backup stop").fails(4, "the backup goes on");
+    place.come_back();
+    assert_exports(&place, &bank, [back_up(&dev, &bank, "stop")]);
+
+    back_up(&dev, &bank, &format!("start --to {}", place.url));
+    place.go_away();
+    dev.run("put unshipped 1").succeeds();
+    assert!(dev.json("backup stop --force")["at"].is_null());
+    dev.run("backup now").fails(4, "has no archive");
 }
 
 #[test]

@@ -18,6 +18,8 @@ use crate::label::Label;
 use crate::{Error, Progress, Result};
 
 pub(crate) const LABEL: &str = "ARCHIVE";
+/// The period that nodes give a new archive, in ticks.
+pub const PERIOD_TICKS: u32 = 300;
 
 /// It has no `Debug`, since it holds secrets.
 #[derive(Clone)]
@@ -149,6 +151,11 @@ impl Archive {
 
     pub fn period(&self) -> Duration {
         Duration::from_nanos(self.period_nanos.load(Relaxed))
+    }
+
+    /// That with which its backup was first started.
+    pub fn tick(&self) -> Duration {
+        self.period() / PERIOD_TICKS
     }
 
     /// The period that has this time. All slices of an object lie in one, so readers need to know only one at a time.

@@ -8,6 +8,7 @@
 //! ```text
 //! ARCHIVE                                   the cluster's id, and the length of a period
 //! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
+//! slices/owed/FROM-HASH                     a node has yet to ship slices from that time on
 //! bases/TO-WRITER-LENGTH-HASH               one part
 //! parked/TO-CHECKSUM                        a file of a node's change log
 //! notes/KIND/NUMBER-HASH                    settings, plans, and where the archive was pruned or closed
@@ -34,7 +35,7 @@ mod region;
 mod verify;
 mod write;
 
-pub use archive::{Archive, Options};
+pub use archive::{Archive, Options, PERIOD_TICKS};
 pub use error::{Error, Result, despite_deletions};
 pub use format::block::{Write, WriteView};
 pub use format::head::Origin;

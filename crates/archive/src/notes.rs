@@ -18,6 +18,8 @@ pub enum NoteKind {
     Pruned,
     /// Its number is a time whose cut has all that was answered before the backup was stopped.
     Closed,
+    /// Its number is the oldest time that a node which is behind has yet to ship. The node renews it, and then deletes it.
+    Owed,
 }
 
 /// Names a note.
@@ -36,6 +38,8 @@ impl NoteKind {
             Self::Plan => "notes/plan",
             Self::Pruned => "notes/pruned",
             Self::Closed => "notes/closed",
+            // Nodes may not delete below `notes/`.
+            Self::Owed => "slices/owed",
         }
     }
 }
@@ -82,6 +86,10 @@ impl Archive {
             Some(Note { kind, number: number.parse().ok()?, hash: u128::from_str_radix(hash, 16).ok()? })
         };
         Ok(self.wait(self.bucket.list(kind.folder(), "0"))?.iter().filter_map(|it| parse(&it.name)).collect())
+    }
+
+    pub fn delete_notes(&self, notes: &[Note]) -> Result<()> {
+        self.wait(self.bucket.delete(notes.iter().map(|note| note.name()).collect()))
     }
 
     pub(crate) fn pruned_before(&self) -> Result<Timestamp> {

@@ -97,6 +97,8 @@ impl Archive {
         let kept_times = Region::all_keys(Timestamp(before.0.saturating_sub(1))..*newest.end());
         if coverage.breaks(&kept_times).is_empty() {
             self.prune_parked(before, &mut pruned)?;
+            let owed = self.notes(NoteKind::Owed)?;
+            self.delete_notes(&owed[..owed.partition_point(|note| note.number < before.0)])?;
         }
         for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
             noted = noted.or_else(|_| note());

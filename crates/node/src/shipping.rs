@@ -10,6 +10,7 @@ mod access;
 mod audit;
 mod bases;
 mod known;
+mod owed;
 mod parking;
 mod parts;
 mod settings;
@@ -164,6 +165,7 @@ impl<'a> Shipping<'a> {
         link.spawn("ship-slices", move |link| slices::ship(link, ordered, receipts))?;
         link.spawn("ship-joined", move |link| slices::join(link, received))?;
         link.spawn("ship-parked", parking::keep_short)?;
+        link.spawn("ship-owed", owed::keep_noted)?;
         link.spawn("ship-audit", audit::keep)?;
         link.spawn("ship-bases", bases::keep)
     }

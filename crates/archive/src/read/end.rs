@@ -10,9 +10,6 @@ use super::section::Pace;
 use crate::region::keys_of;
 use crate::{Archive, Gap, NoteKind, Region, Result, despite_deletions};
 
-/// Nodes ship at different moments, and one takes some seconds to step in for another.
-const RAGGED: Duration = Duration::from_secs(5);
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct End {
     /// The newest time that can be restored.
@@ -35,6 +32,12 @@ pub enum Beyond {
 }
 
 impl Archive {
+    /// How far the ends of healthy ranges lie apart. One that moves ships between ticks, and a holder takes over a tick to step in
+    /// for another.
+    pub fn raggedness(&self) -> Duration {
+        self.tick().max(Duration::from_secs(1)) * 2 + Duration::from_secs(3)
+    }
+
     /// A survey may list one period before a slice is stored in it, and the next after that slice's successor.
     /// So a gap is looked for twice.
     pub fn end(&self) -> Result<End> {
@@ -53,11 +56,12 @@ impl Archive {
             breaks.into_iter().partition(|gap| gap.region.times.end == Timestamp::MAX);
         // What was shipped since the survey does not count.
         let last = ends.iter().map(|end| end.region.times.start).max().unwrap_or(at);
+        let ragged_until = at + self.raggedness();
         let beyond = if let Some(gap) = gaps.into_iter().min_by_key(|gap| gap.region.times.start) {
             Beyond::Gap(gap)
-        } else if newest.last_base > at + RAGGED || self.has_writes(&Region::all_keys(at + RAGGED..last))? {
+        } else if newest.last_base > ragged_until || self.has_writes(&Region::all_keys(ragged_until..last))? {
             Beyond::Writes(reaches(&ends))
-        } else if self.has_writes(&Region::all_keys(at..last.min(at + RAGGED)))? {
+        } else if self.has_writes(&Region::all_keys(at..last.min(ragged_until)))? {
             Beyond::RaggedEnd
         } else {
             Beyond::Nothing

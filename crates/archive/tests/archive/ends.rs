@@ -33,6 +33,18 @@ fn later_writes_of_some_keys_are_told_from_a_ragged_end() {
 }
 
 #[test]
+fn the_ragged_end_is_as_long_as_the_tick_needs() {
+    let folder = folder();
+    let options = Options { period: Duration::from_secs(30) * PERIOD_TICKS, ..options() };
+    let archive = Archive::create(&url(folder.path()), CLUSTER, options).unwrap();
+    base(10).write(&archive, &[]);
+    ship(&archive, 1, all(10..30 * SECOND), &[]);
+    let [_, moving] = halves(30 * SECOND..60 * SECOND);
+    ship(&archive, 1, moving, &[put(59 * SECOND, "z", "1")]);
+    assert_eq!(archive.end().unwrap().beyond, Beyond::RaggedEnd);
+}
+
+#[test]
 fn a_folder_that_is_away_does_not_look_empty() {
     let (folder, archive) = fresh();
     archive.put_note(NoteKind::Settings, 1, b"revoked").unwrap();

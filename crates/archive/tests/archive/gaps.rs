@@ -54,6 +54,23 @@ fn a_feed_waits_for_a_range_that_is_stuck_and_stops_once_that_has_gone_on_withou
 }
 
 #[test]
+fn a_feed_waits_at_a_gap_for_as_long_as_a_node_says_that_it_owes_that_time() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    go_on(&archive);
+    let mut feeds = [0, 250].map(|acknowledged| follower(&archive, 20, acknowledged));
+    for round in 0..50 {
+        archive.put_note(NoteKind::Owed, 20, &[round]).unwrap();
+        feeds.iter_mut().for_each(|feed| assert!(matches!(feed.poll(), Ok(Event::Waiting(_)))));
+    }
+    let mut polls = (0..3).map(|round| {
+        archive.put_note(NoteKind::Owed, 21, &[round]).unwrap();
+        feeds[0].poll()
+    });
+    assert!(polls.any(|polled| matches!(polled, Err(Error::Interrupted { .. }))));
+}
+
+#[test]
 fn an_acknowledged_gap_costs_only_the_writes_that_the_archive_lacks() {
     let (_folder, archive) = fresh();
     stuck(&archive);

@@ -3,16 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tessera_archive::{Archive, Location, NoteKind, Options, Probe};
+use tessera_archive::{Archive, Location, NoteKind, Options, PERIOD_TICKS, Probe};
 use tessera_map::{ClusterVersion, Destination, Map};
 use tessera_model::Timestamp;
 use tessera_protocol::disk::is_outcome_row;
 
 use super::settings::SettingsNote;
 use crate::LoadOrder;
-
-/// The period of a new archive, in ticks.
-pub(super) const PERIOD_TICKS: u32 = 300;
 
 /// The keys come from the node's environment.
 #[derive(Clone, Debug, Default)]

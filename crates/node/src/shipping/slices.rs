@@ -4,15 +4,14 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
-use tessera_archive::{Archive, Joiner, Receipt, WriteView};
+use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, WriteView};
 use tessera_model::{Span, Timestamp};
 use tessera_protocol::backup::{Ending, Order, Region};
 use tessera_store::{Changelog, Parked, Shipment};
 
-use super::access::PERIOD_TICKS;
 use super::known::between;
 use super::settings::SettingsNote;
-use super::yielding::{CatchUp, Rest, Stopwatch};
+use super::yielding::{Backlog, CatchUp, Rest, Stopwatch};
 use super::{Job, Link, ShippingError};
 use crate::Meter;
 

@@ -1,7 +1,7 @@
 //! The time that a restore or an export takes if it is given none, and the writes that it lacks.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use tessera_archive::{Archive, Beyond, End};
@@ -15,8 +15,6 @@ use crate::output::note;
 const SPANS_MAX: usize = 50;
 const LATER_WRITES: &str = "the archive has later writes, but not for all keys, so no cut has them. Let the other \
                             ranges ship theirs if they still can";
-/// A range that is catching up ships something in this time.
-const CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// It gives up later writes only at the archive's ragged end, and says so.
 pub fn newest(archive: &Archive) -> Result<Timestamp> {
@@ -52,14 +50,15 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
 /// Says which keys hold back the newest time, if the others have later writes and they are not catching up.
 pub fn held_back(archive: &Archive) -> Result<Option<String>> {
     let (mut end, began) = (archive.end()?, Instant::now());
-    let first = end.at;
+    // A range that is catching up ships something in that time.
+    let (first, patience) = (end.at, archive.raggedness() * 2);
     while let Beyond::Writes(reaches) = &end.beyond
         && end.at == first
     {
-        if began.elapsed() >= CATCHING_UP {
+        if began.elapsed() >= patience {
             return Ok(Some(format!("{LATER_WRITES}{}", describe(reaches))));
         }
-        sleep(CATCHING_UP / 4);
+        sleep(patience / 4);
         end = archive.end()?;
     }
     Ok(None)

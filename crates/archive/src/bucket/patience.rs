@@ -1,6 +1,6 @@
-//! Gives an upload time by its size.
+//! Gives an upload time by its size, and a download time for as long as its bytes keep coming.
 //!
-//! The library allows every request the same time, body included. On a slow link no large object would ever be stored.
+//! The library allows every request the same time, body included. On a slow link no large object would ever get across.
 
 use std::time::Duration;
 
@@ -22,10 +22,13 @@ struct PatientClient {
 }
 
 pub fn connect(options: &ClientOptions) -> object_store::Result<HttpClient> {
-    let usual = ReqwestConnector::default().connect(options)?;
+    let connect = |options: &ClientOptions| ReqwestConnector::default().connect(options);
     let timeout = options.get_config_value(&ClientConfigKey::Timeout);
-    let Some(step) = timeout.and_then(|text| humantime::parse_duration(&text).ok()) else { return Ok(usual) };
-    let unlimited = ReqwestConnector::default().connect(&options.clone().with_timeout_disabled())?;
+    let Some(step) = timeout.and_then(|text| humantime::parse_duration(&text).ok()) else {
+        return connect(options);
+    };
+    let options = options.clone().with_timeout_disabled();
+    let (unlimited, usual) = (connect(&options)?, connect(&options.with_read_timeout(step))?);
     Ok(HttpClient::new(PatientClient { usual, unlimited, step }))
 }
 

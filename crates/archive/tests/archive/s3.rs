@@ -16,12 +16,12 @@ const SECRET: &str = "the-secret-key";
 pub struct Server {
     process: Child,
     pub endpoint: String,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Server {
     pub fn start() -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = folder();
         std::fs::create_dir(folder.path().join("bucket")).unwrap();
         let process = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/bin/s3s-fs"))
             .args(["--host=127.0.0.1", "--port=0", "--access-key=the-key-id", "--secret-key", SECRET])
@@ -192,4 +192,21 @@ fn an_https_endpoint_is_spoken_to_in_tls() {
     });
     fails_with(Archive::open(URL, at(&endpoint.replace("http", "https"), &[])), &["cannot be reached"]);
     assert_eq!(first.join().unwrap(), [0x16, 3]);
+}
+
+#[test]
+fn a_download_may_take_long_while_its_bytes_keep_coming() {
+    let ((listener, endpoint), (folder, _)) = (listen(), fresh());
+    let label = std::fs::read(folder.path().join("ARCHIVE")).unwrap();
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept()?;
+        BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+        let headers = "etag: \"1\"\r\nlast-modified: Fri, 01 Jan 2027 00:00:00 GMT";
+        write!(stream, "HTTP/1.1 200 OK\r\n{headers}\r\ncontent-length: {}\r\n\r\n", label.len())?;
+        label.iter().try_for_each(|&byte| {
+            std::thread::sleep(std::time::Duration::from_secs(7) / label.len() as u32);
+            stream.write_all(&[byte])
+        })
+    });
+    assert_eq!(Archive::open(URL, at(&endpoint, &[("AWS_TIMEOUT", "5s")])).unwrap().cluster(), CLUSTER);
 }

@@ -1,6 +1,7 @@
 //! `tessera export`: every row at one moment, from an archive.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, BufWriter, Seek, Write};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -45,7 +46,7 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
         let at = at.map_or_else(|| newest(archive), Ok)?;
         note(format_args!("exporting at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
         let cut = despite_deletions(|| archive.cut_of_values(&span, at))?;
-        to_stdout(|stdout| {
+        let write = |stdout: &mut BufWriter<File>| {
             let mut line = String::new();
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));
             for row in cut {
@@ -53,7 +54,10 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
                 line.clear();
                 line.extend((counts.rows() > 0).then_some(LINE_END));
                 spell(&mut line, cell.key(), &row);
-                stdout.write_all(line.as_bytes())?;
+                // A longer piece would bypass the buffer.
+                line.as_bytes()
+                    .chunks(stdout.capacity() / 2)
+                    .try_for_each(|piece| stdout.write_all(piece))?;
                 counts.add_row();
             }
             if counts.rows() > 0 {
@@ -62,9 +66,17 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
             stdout.flush()?;
             note(format_args!("exported {}", count(counts.rows(), "row")));
             Ok(())
-        })
+        };
+        to_stdout(|stdout| write(stdout).inspect_err(|_| _ = end_within_a_line(stdout)))
     });
     work.await
+}
+
+/// A disk that fills up takes part of a write, which may happen to end with a line. The rest is still in the buffer.
+fn end_within_a_line(stdout: &mut BufWriter<File>) -> io::Result<()> {
+    let Some(b'{' | b'\n') = stdout.buffer().first() else { return Ok(()) };
+    let end = stdout.get_mut().stream_position()?;
+    stdout.get_ref().set_len(end.saturating_sub(LINE_END.len() as u64))
 }
 
 fn span_of(prefix: &[u8], after: Option<Bytes>) -> Span {

@@ -195,6 +195,20 @@ fn what_a_failed_export_leaves_is_not_imported() {
 }
 
 #[test]
+fn an_export_whose_file_cannot_grow_past_the_end_of_a_line_is_refused() {
+    let (place, copy) = (Place::new(), Place::new());
+    place.import(&[line("a", "1", 1), line("b", &"2".repeat(300_000), 1)].join("\n")).succeeds();
+    let (line_end, folder) = (place.run("export").succeeds().find('\n').unwrap(), place.0.path().display());
+    for bytes in line_end - 2..line_end + 4 {
+        let export = format!("{} export --from file://{folder}/archive", env!("CARGO_BIN_EXE_tessera"));
+        let limited = format!("trap '' XFSZ; prlimit --fsize={bytes} {export} > {folder}/cut");
+        let ended = std::process::Command::new("sh").args(["-c", &limited]).output().unwrap();
+        assert_eq!(ended.status.code(), Some(1), "{ended:?}");
+        copy.import(&fs::read_to_string(format!("{folder}/cut")).unwrap()).fails(2, "cut short");
+    }
+}
+
+#[test]
 fn rows_that_were_written_while_the_clocks_were_ahead_are_imported_and_can_be_changed() {
     let (place, copy) = (Place::new(), Place::new());
     let ahead = std::time::UNIX_EPOCH.elapsed().unwrap() + std::time::Duration::from_hours(48);

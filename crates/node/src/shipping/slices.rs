@@ -30,7 +30,7 @@ struct Shipper<'a> {
 
 pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
     let mut shipper = Shipper { link, receipts, settings: SettingsNote::default(), spans: vec![] };
-    let (mut catch_up, mut rest) = (CatchUp::new(false), Rest::default());
+    let (mut catch_up, mut rest, mut backlog) = (CatchUp::new(false), Rest::default(), Backlog::default());
     for order in orders {
         let Some(order) = rest.take_before(order) else {
             link.end_order(vec![], Ending::More);
@@ -41,8 +41,8 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
         let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
         let oldest = regions.iter().map(|region| (region.times.start, region.times.end)).min();
         link.end_order(regions, end);
-        // A gap in the archive would be worse than slow transactions.
-        let may_rest = end == Ending::More && link.with_log(Changelog::is_long) == Some(false);
+        let may_rest =
+            backlog.allows_rest(link.with_log(Changelog::fullness).filter(|_| end == Ending::More));
         match oldest.filter(|_| may_rest) {
             Some((from, to)) => {
                 rest.plan(catch_up.rest_after(stopwatch.read(), between(from, to), order.tick))

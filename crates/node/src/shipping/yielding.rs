@@ -77,6 +77,21 @@ impl CatchUp {
     }
 }
 
+/// Says whether the change log can afford a rest. A gap in the archive would be worse than slow transactions.
+#[derive(Default)]
+pub struct Backlog {
+    first_fullness: Option<f64>,
+}
+
+impl Backlog {
+    /// Takes the share of its budget that the log has after each order, or `None` if that has failed or left nothing.
+    /// A log that is over half full must not have grown since the catching up began, nor be nearly full.
+    pub fn allows_rest(&mut self, fullness: Option<f64>) -> bool {
+        self.first_fullness = fullness.map(|now| self.first_fullness.unwrap_or(now));
+        fullness.zip(self.first_fullness).is_some_and(|(now, first)| now <= first.clamp(0.5, 0.95))
+    }
+}
+
 /// The rest between two orders.
 #[derive(Default)]
 pub struct Rest {
@@ -153,6 +168,18 @@ mod tests {
             let next = rest.take_before(order(next_archive, 20, 30)).unwrap();
             assert_eq!(next.archived, order(next_archive, known_from, 30).archived);
         }
+    }
+
+    #[test]
+    fn a_long_log_allows_rests_while_it_shrinks_and_has_room() {
+        let mut backlog = Backlog::default();
+        let mut rests = |all: [f64; 3]| {
+            assert!(!backlog.allows_rest(None));
+            all.map(|fullness| backlog.allows_rest(Some(fullness)))
+        };
+        assert_eq!(rests([0.1, 0.4, 0.6]), [true, true, false]);
+        assert_eq!(rests([0.8, 0.81, 0.7]), [true, false, true]);
+        assert_eq!(rests([0.99, 0.96, 0.9]), [false, false, true]);
     }
 
     #[test]

@@ -43,6 +43,13 @@ impl Note {
     }
 }
 
+/// What the log was whole for, of a span, when that had a break. Its other writes so far may come again, as when the node gets
+/// a range back from a replica that lags.
+pub struct Break {
+    pub span: Span,
+    pub whole: Regions,
+}
+
 #[derive(Default)]
 pub struct Coverage {
     /// Where further marks may add later times.
@@ -57,6 +64,16 @@ impl Coverage {
         let mut coverage = Self::default();
         notes.for_each(|note| coverage.add(note));
         coverage
+    }
+
+    /// One for each [`Note::Break`].
+    pub fn breaks<'a>(notes: impl Iterator<Item = &'a Note>) -> impl Iterator<Item = Break> {
+        let mut coverage = Self::default();
+        notes.filter_map(move |note| {
+            coverage.add(note);
+            let Note::Break(span) = note else { return None };
+            Some(Break { span: span.clone(), whole: coverage.closed.within(span).collect() })
+        })
     }
 
     fn add(&mut self, note: &Note) {
@@ -120,6 +137,6 @@ impl Coverage {
     }
 }
 
-fn all_times(span: &Span) -> Regions {
+pub fn all_times(span: &Span) -> Regions {
     Regions::from_iter([Region { span: span.clone(), times: Timestamp(0)..Timestamp::MAX }])
 }

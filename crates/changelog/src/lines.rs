@@ -78,12 +78,14 @@ impl Lines {
         self.bytes.len()
     }
 
-    /// By version, and then by cell.
+    /// By version, and then by cell. Of lines that are alike in those, it keeps the one that was pushed last.
     pub(crate) fn sort(&mut self) {
         let bytes = &self.bytes;
         self.lines.sort_unstable_by(|a, b| {
-            a.version.cmp(&b.version).then_with(|| a.cell(bytes).cmp(&b.cell(bytes)))
+            let order = a.version.cmp(&b.version).then_with(|| a.cell(bytes).cmp(&b.cell(bytes)));
+            order.then(b.key.start.cmp(&a.key.start))
         });
+        self.lines.dedup_by(|a, b| a.version == b.version && a.cell(bytes) == b.cell(bytes));
     }
 
     /// Keeps room for a few times as many.

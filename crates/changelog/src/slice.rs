@@ -4,6 +4,9 @@
 //! has passed another, its sum lacks the other's delta, and the other's has its delta too soon. A tally that was passed
 //! shows it, since its row has a later version than its own. So the log is read backwards, and each such pair is put right.
 //! Passers that came with a copy are not in the log. It then has the rows that the copy replaced, and the sums begin again from those.
+//!
+//! A write is logged twice if the node gives its range up, and gets it back with a copy that lacks the write. The first counts if the
+//! log was whole for its time by then, and else the second. No tally has passed another across such a break.
 
 mod passed;
 #[cfg(test)]
@@ -12,12 +15,13 @@ mod tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tessera_model::{AttemptId, Cell, CellView, Key, Timestamp, Value, Version};
-use tessera_protocol::backup::{Intact, Region};
+use tessera_model::{AttemptId, Cell, CellView, Key, Span, Timestamp, Value, Version};
+use tessera_protocol::backup::{Intact, Region, Regions};
 use tessera_protocol::disk::{Write, Writes};
 
 use self::passed::Passed;
 use crate::Lines;
+use crate::coverage::{Break, all_times};
 
 #[derive(Debug)]
 pub struct Slice {
@@ -33,6 +37,8 @@ pub struct Slicer {
     first_left_out: Timestamp,
     /// The tallies whose passers may lie further back.
     passed: BTreeMap<Key, Passed>,
+    /// What the log was not whole for before the breaks that it has gone back over.
+    unvouched: Regions,
 }
 
 /// No transaction has this id, since none has a timestamp below its id.
@@ -52,7 +58,8 @@ impl Slicer {
             .into_iter()
             .map(|region| Slice { region, writes: spare.next().unwrap_or_default() })
             .collect();
-        Self { slices, end, first_left_out: Timestamp::MAX, passed: BTreeMap::new() }
+        let (passed, unvouched) = Default::default();
+        Self { slices, end, first_left_out: Timestamp::MAX, passed, unvouched }
     }
 
     /// Whether it does without the next writes, which have these times. Hours of them may lie before a write that was stuck.
@@ -68,6 +75,23 @@ impl Slicer {
     pub fn go_back_over(&mut self, writes: &Writes) {
         for (version, write) in Vec::from_iter(writes.by_transaction()).into_iter().rev() {
             self.take(version, write);
+        }
+    }
+
+    /// Call it after the writes of the break's own frame. A range that comes back has two breaks, with none of its writes between.
+    pub fn go_back_over_break(&mut self, Break { span, whole }: &Break) {
+        self.settle(span);
+        all_times(span).without(whole).iter().for_each(|region| self.unvouched.add(&region));
+    }
+
+    /// No passer of the span's tallies lies further back.
+    fn settle(&mut self, span: &Span) {
+        for slice in self.slices.iter_mut().filter(|slice| slice.region.span.overlaps(span)) {
+            for (_, mut passed) in
+                self.passed.extract_if(slice.region.span.intersect(span).keys(), |_, _| true)
+            {
+                passed.settle_from(Version::default(), &mut slice.writes);
+            }
         }
     }
 
@@ -88,7 +112,9 @@ impl Slicer {
         if version.at >= self.end {
             self.first_left_out = self.first_left_out.min(version.at);
         }
-        let line = times.contains(&version.at).then(|| slice.writes.push(version, write.cell, write.value));
+        let counts = times.contains(&version.at)
+            && (self.unvouched.is_empty() || !self.unvouched.contains(&Key::new(key), version.at));
+        let line = counts.then(|| slice.writes.push(version, write.cell, write.value));
         let was_passed = write.version > version && version.at < times.end;
         if !was_passed && self.passed.is_empty() || matches!(write.cell, CellView::Outcome(..)) {
             return;
@@ -110,10 +136,8 @@ impl Slicer {
     }
 
     pub fn finish(mut self) -> Vec<Slice> {
+        self.settle(&Span::data());
         for slice in &mut self.slices {
-            for (_, passed) in self.passed.range_mut(slice.region.span.keys()) {
-                passed.settle_from(Version::default(), &mut slice.writes);
-            }
             slice.region.times.end = slice.region.times.end.min(self.first_left_out);
             slice.writes.sort();
         }

@@ -23,15 +23,16 @@ fn write(at: u64) -> (Version, Cell, Option<Value>) {
     )
 }
 
+fn edits(at: u64) -> Vec<StoreEdit> {
+    let ((version, cell, value), next) = (write(at), Timestamp(at + 1));
+    let mark = Mark { span: Span::data(), resolved: next, unwritten: next, resumed: Timestamp(0) };
+    vec![StoreEdit::Write(Writes::of(version, [(cell, value)])), StoreEdit::Resolved(Epoch(1), mark.into())]
+}
+
 /// Batch N writes at the time N, and resolves that.
 fn append(log: &Changelog<impl Files>, batches: Range<u64>) {
     for at in batches {
-        let ((version, cell, value), next) = (write(at), Timestamp(at + 1));
-        let mark = Mark { span: Span::data(), resolved: next, unwritten: next, resumed: Timestamp(0) };
-        let edits = vec![
-            StoreEdit::Write(Writes::of(version, [(cell, value)])),
-            StoreEdit::Resolved(Epoch(1), mark.into()),
-        ];
+        let edits = edits(at);
         assert!(log.append(&StoreBatch { position: Position(at), edits }, || Some(JournalHash(at))));
     }
 }
@@ -104,6 +105,22 @@ fn writes_that_a_slow_disk_cannot_take_are_left_out_and_leave_a_gap() {
     append(&log, 10..200);
     log.write();
     assert!(matches!(ship(&log)[..], [(2, 10), (100.., 200)]) && log.losses() > 0);
+}
+
+#[test]
+fn writes_that_are_logged_again_after_their_range_has_come_back_are_shipped_once() {
+    for (left_at, copied_until) in (5..40).flat_map(|left_at| (2..left_at).map(move |until| (left_at, until)))
+    {
+        let files = MemoryFiles::default();
+        let log = Changelog::open(files.clone(), BUDGET).unwrap();
+        append_and_write(&log, 1..left_at);
+        let breaks = [(); 2].map(|()| vec![StoreEdit::Clear(Span::data())]);
+        for (edits, position) in breaks.into_iter().chain((copied_until..50).map(edits)).zip(left_at..) {
+            _ = log.append(&StoreBatch { position: Position(position), edits }, || None);
+            log.write();
+        }
+        assert_eq!(ship(&Changelog::open(files, BUDGET).unwrap()), [(2, 50)]);
+    }
 }
 
 /// An upgrade must not cost the archive what a node had yet to ship.

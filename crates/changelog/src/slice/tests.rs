@@ -78,3 +78,43 @@ fn memory_goes_by_the_adds_and_not_by_the_pairs_that_have_passed_each_other() {
     assert!(lines.to_vec().into_iter().map(|(.., sum)| sum.unwrap().integer().unwrap()).eq(1..=2000));
     assert!(lines.bytes() < 2000 * 20, "{}", lines.bytes());
 }
+
+#[test]
+fn adds_that_are_applied_again_after_a_break_give_the_serial_values() {
+    for seed in 0..3000 {
+        let rng = &mut Rng::with_seed(seed);
+        let mut serial = Vec::from_iter((0..30).map(|at| {
+            let version = Version { at: Timestamp(at), ..Version::default() };
+            Line { key: "a", version, delta: Some(rng.i64(-99..99)), value: None, row_version: version }
+        }));
+        apply(&mut serial);
+        // The first log is whole until one time. The copy has nothing from an earlier time on, and only some of what comes before.
+        let whole_until = rng.u64(5..25);
+        let unwritten = rng.u64(..=whole_until);
+        let [mut first, mut second] = [(); 2].map(|()| serial.clone());
+        first.retain(|line| line.version.at.0 < whole_until || rng.bool());
+        let mut copied =
+            Vec::from_iter(second.extract_if(.., |line| line.version.at.0 < unwritten && rng.bool()));
+        rng.shuffle(&mut first);
+        rng.shuffle(&mut second);
+        let count = copied.len();
+        copied.append(&mut second);
+        apply(&mut first);
+        apply(&mut copied);
+
+        let until = |end| Region { span: Span::data(), times: Timestamp(0)..Timestamp(end) };
+        let mut slicer = Slicer::new(vec![until(30)], Timestamp::MAX, vec![]);
+        for log in [copied.split_off(count), first] {
+            for Line { version, delta, value, row_version, .. } in log.into_iter().rev() {
+                let cell = CellView::Value(b"a");
+                slicer.take(version, Write { version: row_version, cell, value: value.as_deref(), delta });
+            }
+            slicer.go_back_over_break(&Break {
+                span: Span::data(),
+                whole: Regions::from_iter([until(whole_until)]),
+            });
+        }
+        let sums = slicer.finish()[0].writes.to_vec().into_iter().map(|(.., sum)| sum);
+        assert!(sums.eq(serial.into_iter().map(|line| line.value)), "seed {seed}");
+    }
+}

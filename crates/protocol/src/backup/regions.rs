@@ -20,6 +20,10 @@ impl Regions {
         self.0.is_empty()
     }
 
+    pub fn contains(&self, key: &Key, time: Timestamp) -> bool {
+        self.0.get(key).is_some_and(|times| times.contains(&time))
+    }
+
     /// In the order of keys, and then of times. Neighbours with the same times are joined.
     pub fn iter(&self) -> impl Iterator<Item = Region> {
         self.0.iter().flat_map(|(keys, all)| {

@@ -1,6 +1,7 @@
-//! Deletes what no reader needs. It can be stopped anywhere and run again, also while nodes write.
+//! Deletes what no reader needs. It can be stopped anywhere and run again, also while nodes write or another prunes.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -33,6 +34,17 @@ fn put_aside(all: &mut Vec<Error>) -> impl FnMut(Error) -> Result<()> {
     }
 }
 
+/// Another prune may delete what this one has listed. It then begins again, unless the same thing was absent before.
+fn despite_rivals(prune: impl Fn() -> Result<Pruned>) -> Result<Pruned> {
+    let mut absences = HashSet::new();
+    loop {
+        match prune() {
+            Err(error @ (Error::Missing { .. } | Error::Gap(_))) if absences.insert(error.to_string()) => {}
+            result => return result,
+        }
+    }
+}
+
 impl Archive {
     /// Deletes repeats, and what no time within `keep` needs. It counts back from the newest time that can be restored, or from
     /// `now` if that is earlier, so a wrong clock can only make it delete less.
@@ -41,9 +53,9 @@ impl Archive {
             Err(Error::Gap(_)) => return Ok(Pruned::default()),
             newest => now.min(newest?),
         };
+        let old = despite_rivals(|| self.prune(now - keep))?;
         // A reader may still be at work on what was joined in the last period.
-        let (old, repeats) =
-            (self.prune(now - keep)?, self.prune_repeats(Timestamp(0)..now - self.period())?);
+        let repeats = despite_rivals(|| self.prune_repeats(Timestamp(0)..now - self.period()))?;
         let mut pruned = Pruned { objects: old.objects + repeats.objects, bytes: old.bytes + repeats.bytes };
         for folder in [name::SLICES, name::BASES, parked::FOLDER] {
             self.bucket.sweep(folder, UNIX_EPOCH + Duration::from_nanos((now - keep).0), &mut pruned)?;

@@ -1,23 +1,16 @@
 //! A gateway before the bucket gives answers of its own.
 
-use std::io::{BufRead, BufReader, Read, Write as _};
-use std::net::TcpStream;
 use std::sync::{Arc, Mutex};
 
 use tessera_archive::*;
 use tessera_model::Timestamp;
 
-use crate::s3::{Server, URL, at, listen};
+use crate::proxy::{self, Answer, NO_LISTING, NO_ROUTE, NOTICE, REDIRECT, SHORT_LISTING};
+use crate::s3::{Server, URL, at};
 use crate::support::*;
 
-/// A status with any further headers, and a body.
-type Answer = (&'static str, &'static str);
 /// Is given each request's head, which it may change.
 type Rule = Box<dyn FnMut(&mut String) -> Option<Answer> + Send>;
-
-const NO_ROUTE: Answer = ("404 Not Found", "no route to this service");
-const REDIRECT: Answer = ("303 See Other\r\nlocation: /notice", "");
-const NOTICE: Answer = ("200 OK\r\netag: \"1\"", "<html><body>Back soon.</body></html>");
 
 struct Gateway {
     rule: Arc<Mutex<Rule>>,
@@ -27,14 +20,11 @@ struct Gateway {
 
 impl Gateway {
     fn start() -> Self {
-        let (server, (listener, endpoint)) = (Server::start(), listen());
         let rule = Arc::new(Mutex::new(Box::new(|_: &mut String| None) as Rule));
-        let (shared, bucket) = (rule.clone(), server.endpoint.replace("http://", ""));
-        std::thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let (rule, bucket) = (shared.clone(), bucket.clone());
-                std::thread::spawn(move || serve(&client, &rule, &bucket));
-            }
+        let (server, shared) = (Server::start(), rule.clone());
+        let endpoint = proxy::start(&server.endpoint, move |mut request| {
+            let own = shared.lock().unwrap()(&mut request.head);
+            own.map_or_else(|| request.forward(), |own| Ok(request.answer(own)))
         });
         Self { rule, options: at(&endpoint, &[]), _server: server }
     }
@@ -62,25 +52,6 @@ impl Gateway {
     }
 }
 
-fn serve(mut client: &TcpStream, rule: &Mutex<Rule>, bucket: &str) -> std::io::Result<()> {
-    let (mut reader, mut head) = (BufReader::new(client), String::new());
-    while reader.read_line(&mut head)? > 2 {}
-    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    let mut body = vec![0; length.unwrap_or(0)];
-    reader.read_exact(&mut body)?;
-    let own = if head.contains(" /notice ") { Some(NOTICE) } else { rule.lock().unwrap()(&mut head) };
-    if let Some((status, text)) = own {
-        let (length, text) = (text.len(), if head.starts_with("HEAD") { "" } else { text });
-        return write!(
-            client,
-            "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{text}"
-        );
-    }
-    let mut bucket = TcpStream::connect(bucket)?;
-    bucket.write_all(&[head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat())?;
-    std::io::copy(&mut bucket, &mut client).map(drop)
-}
-
 #[test]
 fn no_false_answer_passes_for_the_end_of_the_archive_or_for_a_lost_cursor() {
     let gateway = Gateway::start();
@@ -89,12 +60,9 @@ fn no_false_answer_passes_for_the_end_of_the_archive_or_for_a_lost_cursor() {
     for times in [10..100, 100..150, 150..200, 200..210] {
         ship(&archive, 1, all(times.clone()), &[put(times.start, "paid", "1")]);
     }
-    for (words, answer) in [
-        ("GET ", NO_ROUTE),
-        ("GET ", REDIRECT),
-        ("list-type", ("200 OK", "<Error><Code>InternalError</Code></Error>")),
-        ("list-type", ("200 OK", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")),
-    ] {
+    for (words, answer) in
+        [("GET ", NO_ROUTE), ("GET ", REDIRECT), ("list-type", NO_LISTING), ("list-type", SHORT_LISTING)]
+    {
         gateway.spoil_each(words, answer, || match archive.newest() {
             Ok(at) => assert_eq!(at, Timestamp(210), "{answer:?}"),
             Err(error) => assert!(error.may_pass(), "{answer:?}: {error}"),

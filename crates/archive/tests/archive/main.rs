@@ -8,6 +8,7 @@ mod gateways;
 mod histories;
 mod live;
 mod model;
+mod proxy;
 mod pruning;
 mod rules;
 mod s3;

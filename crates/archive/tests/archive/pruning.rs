@@ -1,10 +1,14 @@
 //! A prune deletes nothing that may still be needed.
 
 use std::fs;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
+use tessera_archive::Archive;
 use tessera_model::Timestamp;
 
+use crate::proxy;
+use crate::s3::{Server, URL, at};
 use crate::support::*;
 
 #[test]
@@ -81,4 +85,44 @@ fn a_prune_of_a_folder_leaves_no_old_upload_and_no_empty_period() {
     archive.prune_keeping(Duration::from_nanos(30), Timestamp(190)).unwrap();
     assert!(periods().count() == 1 && !uploads.iter().any(|it| it.exists()) && under_way.exists());
     assert_eq!(restorable(&archive), [150..=190]);
+}
+
+#[test]
+fn a_prune_ends_well_whenever_another_overtakes_it() {
+    let server = Server::start();
+    let path = server.folder.path().join(URL.trim_start_matches("s3://"));
+    let direct = Archive::create(&url(&path), CLUSTER, options()).unwrap();
+    let prune = |archive: &Archive| archive.prune_keeping(Duration::ZERO, Timestamp(500));
+    let requests_left = Arc::new(Mutex::new(0));
+    let (left, rival) = (requests_left.clone(), direct.clone());
+    let endpoint = proxy::start(&server.endpoint, move |request| {
+        let mut left = left.lock().unwrap();
+        *left -= 1;
+        if *left == 0 {
+            prune(&rival).unwrap();
+        }
+        request.forward()
+    });
+    let overtaken = Archive::open(URL, at(&endpoint, &[])).unwrap();
+    for moment in 1.. {
+        _ = fs::remove_dir_all(path.join("notes"));
+        for start in [100, 200, 300] {
+            let write = [put(start + 50, "a", "1")];
+            base(start).write(&direct, &[put(start - 50, "a", "1")]);
+            ship(&direct, 1, all(start..start + 100), &write);
+            ship(&direct, 2, all(start + 40..start + 60), &write);
+        }
+        ship(&direct, 1, all(400..500), &[]);
+        *requests_left.lock().unwrap() = moment;
+        let pruned = prune(&overtaken);
+        assert!(pruned.is_ok(), "at request {moment}: {pruned:?}");
+        assert_eq!(
+            (restorable(&direct), problems(&direct)),
+            (vec![300..=500], vec![]),
+            "at request {moment}"
+        );
+        if *requests_left.lock().unwrap() > 0 {
+            return assert!(moment > 30);
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod parking;
 pub mod place;
 mod refusals;
 mod restoring;
+mod storms;
 
 use std::fs;
 

@@ -18,6 +18,8 @@ pub struct Place {
     pub url: String,
     /// With the server, while that runs.
     endpoint: Option<(String, Option<Child>)>,
+    /// Where the requests go in its place.
+    proxy: Option<String>,
     folder: TempDir,
 }
 
@@ -25,7 +27,12 @@ impl Place {
     pub fn folder() -> Self {
         let folder = TempDir::new().unwrap();
         fs::create_dir(folder.path().join("bucket")).unwrap();
-        Self { url: format!("file://{}/bucket/archive", folder.path().display()), endpoint: None, folder }
+        Self {
+            url: format!("file://{}/bucket/archive", folder.path().display()),
+            endpoint: None,
+            proxy: None,
+            folder,
+        }
     }
 
     pub fn bucket() -> Self {
@@ -34,6 +41,11 @@ impl Place {
         place.endpoint = Some((format!("http://127.0.0.1:{}", free_ports()), None));
         place.come_back();
         place
+    }
+
+    /// `start` is given the bucket's endpoint, and returns the proxy's.
+    pub fn put_behind(&mut self, start: impl FnOnce(&str) -> String) {
+        self.proxy = self.endpoint.as_ref().map(|(endpoint, _)| start(endpoint));
     }
 
     /// Where its objects are files.
@@ -73,6 +85,7 @@ impl Place {
 
     pub fn variables(&self) -> Vec<(&str, &str)> {
         let Some((endpoint, _)) = &self.endpoint else { return vec![] };
+        let endpoint = self.proxy.as_ref().unwrap_or(endpoint);
         vec![
             ("AWS_ENDPOINT_URL", endpoint),
             ("AWS_METADATA_ENDPOINT", endpoint),
@@ -92,12 +105,7 @@ impl Place {
 
     #[track_caller]
     pub fn export(&self, at: u64) -> Rows {
-        let lines = lines_of(&self.run(&format!("export --at {at}")).succeeds());
-        let row = |line: &Value| {
-            (decoded(&line["key"]), (decoded(&line["value"]), line["version"].as_str().unwrap().into()))
-        };
-        assert!(lines.iter().map(row).is_sorted_by(|a, b| a.0 < b.0));
-        lines.iter().map(row).collect()
+        rows_in(&self.run(&format!("export --at {at}")).succeeds())
     }
 
     /// Fails unless the archive is sound, and has no gap.
@@ -113,6 +121,16 @@ impl Drop for Place {
     fn drop(&mut self) {
         self.stop_server();
     }
+}
+
+#[track_caller]
+pub fn rows_in(export: &str) -> Rows {
+    let lines = lines_of(export);
+    let row = |line: &Value| {
+        (decoded(&line["key"]), (decoded(&line["value"]), line["version"].as_str().unwrap().into()))
+    };
+    assert!(lines.iter().map(row).is_sorted_by(|a, b| a.0 < b.0));
+    lines.iter().map(row).collect()
 }
 
 pub fn lines_of(text: &str) -> Vec<Value> {

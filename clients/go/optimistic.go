@@ -94,7 +94,7 @@ func (t *tries) run(ctx context.Context, decide Decide) (Receipt, error) {
 			// Keys that keep changing must not hide a try that has run.
 			if outcome, decided, err := t.client.Peek(ctx, *t.id); err != nil {
 				return Receipt{}, err
-			} else if decided {
+			} else if decided && outcome.Verdict != Cancelled {
 				return t.replay(outcome), nil
 			}
 		}

@@ -125,6 +125,7 @@ impl<'a> Tries<'a> {
             // Keys that keep changing must not hide a try that has run.
             if let Some(id) = self.id_in_doubt()
                 && let Some(outcome) = self.client.peek_by(&id, self.deadline).await?
+                && outcome.verdict != Verdict::Cancelled
             {
                 return Ok(replay(id, outcome));
             }

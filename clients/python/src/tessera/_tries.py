@@ -137,15 +137,14 @@ class Tries:
 
     async def _settle(self) -> Receipt | None:
         """The receipt of a try that has run. If there is none, none ever will."""
-        earlier = await self._earlier(peek=False)
-        return None if earlier is None or earlier.verdict is Verdict.CANCELLED else earlier
+        return await self._earlier(peek=False)
 
     async def _earlier(self, peek: bool) -> Receipt | None:
-        """The id's outcome as a replay, if it is in doubt and has one."""
+        """The id's outcome as a replay, if it is in doubt and a try has run."""
         if not (self._id and self._in_doubt):
             return None
         it = await self._session._ask_outcome(self._id, peek, self._deadline - time.monotonic())
-        if it is None:
+        if it is None or it.verdict is Verdict.CANCELLED:
             return None
         return Receipt(it.verdict, it.failed_index, it.epoch, self._id, True, (), version=it.version)
 

@@ -46,9 +46,10 @@ final class Tries {
         throw failure;
       }
       // Keys that keep changing must not hide a try that has run.
-      Optional<Outcome> earlier = isInDoubt ? bounded().peek(id) : Optional.empty();
+      Optional<Receipt> earlier =
+          isInDoubt ? bounded().peek(id).flatMap(this::replay) : Optional.empty();
       if (earlier.isPresent()) {
-        return replay(earlier.get());
+        return earlier.get();
       } else if (deadline - Pace.now() < 2 * pause) {
         throw failure;
       }
@@ -125,13 +126,13 @@ final class Tries {
     if (!isInDoubt) {
       return Optional.empty();
     }
-    return Optional.of(bounded().outcome(id))
-        .filter(outcome -> outcome.verdict() != Verdict.CANCELLED)
-        .map(this::replay);
+    return replay(bounded().outcome(id));
   }
 
-  private Receipt replay(Outcome outcome) {
-    return new Receipt(outcome, Optional.of(id), true, List.of());
+  private Optional<Receipt> replay(Outcome outcome) {
+    return outcome.verdict() == Verdict.CANCELLED
+        ? Optional.empty()
+        : Optional.of(new Receipt(outcome, Optional.of(id), true, List.of()));
   }
 
   private Client bounded() {

@@ -18,6 +18,9 @@ with the old certificate.
 A refusal for the certificate makes the link read the folder. If the files have changed since that request was sent, it
 is sent again.
 
+The same test later failed once for Rust, which looked at its folder only every second, and so could dial with the old
+certificate. It now reads the folder before each connection.
+
 ## Cost
 
 Each such refusal reads three files.

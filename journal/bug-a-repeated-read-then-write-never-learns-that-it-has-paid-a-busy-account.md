@@ -24,6 +24,9 @@ reads under a saved id gets its results before it is sent under the id, and not 
 Returning a replay without results whenever they could not be read again would have let a lost answer take the results
 from a first call.
 
+The first form also returned a cancelled id as a replay, in place of the function's own error. Go's and Java's unit
+tests caught that.
+
 ## Cost
 
 One more request for each stale try under a saved id, and for each such try that only reads.

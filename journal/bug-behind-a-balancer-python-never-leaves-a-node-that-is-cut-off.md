@@ -18,6 +18,12 @@ already replaced a useless connection.
 After four fruitless probes in a row, an address that the map does not name is dialled anew. A node that only sheds load
 counts as working.
 
+## Fixes that failed
+
+The first form probed only a node that was silent or broken, and its test played one that said UNAVAILABLE. A real one
+says ABORTED, so the script still failed now and then. A second ABORTED within one call now starts the probes too, and
+the test plays both.
+
 ## Cost
 
 Calls fail or wait for the two seconds or so that the probes take.

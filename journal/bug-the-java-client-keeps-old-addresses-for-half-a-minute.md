@@ -26,7 +26,7 @@ the system's own configuration, and gRPC's shaded Netty has none.
 ## Cost
 
 A name takes up to 64 entries of the JVM's cache. A name with fewer than five letters has too few spellings to get the
-whole gain.
+whole gain, and needed [a second fix](bug-the-java-client-keeps-the-old-addresses-of-short-names.md).
 
 ## Test
 

@@ -163,7 +163,8 @@ func (t *tries) commit(ctx context.Context, decided *Transaction, reads *Reads) 
 	}
 	t.id, request.inDoubt = request.id, t.inDoubt
 	var read Receipt
-	if !decided.writes && t.isSaved {
+	isReadFirst := !decided.writes && t.isSaved
+	if isReadFirst {
 		// A resend under the id would be a replay, which has no results.
 		if read, err = t.client.Transact(ctx, reads.premised(decided, nil)); err != nil {
 			return Receipt{}, err
@@ -173,7 +174,13 @@ func (t *tries) commit(ctx context.Context, decided *Transaction, reads *Reads) 
 	if _, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 		// A premise that a key is absent can come true again, and let a late sending run.
 		t.inDoubt = true
-	} else if receipt.Replayed && receipt.Committed() {
+	} else if isReadFirst && receipt.Replayed && receipt.Committed() {
+		if !read.Committed() {
+			// Its guards have come true in between.
+			if read, err = t.client.Transact(ctx, reads.premised(decided, nil)); err != nil {
+				return Receipt{}, err
+			}
+		}
 		receipt.Results = read.Results
 	}
 	return receipt, err

@@ -127,6 +127,7 @@ def test_a_table_with_a_primary_key_is_converted(
     database.execute(
         "DROP INDEX tessera_digests, tessera_keys; ALTER TABLE tessera_versions ADD PRIMARY KEY (key)"
     )
+    database.execute("CREATE PUBLICATION warehouse FOR ALL TABLES")
     client.put(long := b"b" + random.randbytes(4095), "1")
     follow_until_now(database, archived, stack)
     assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [(b"a",), (long,)]

@@ -20,7 +20,7 @@ import pytest
 from grpc import StatusCode
 
 from cluster import PATIENCE, run
-from tessera import Client, NotApplied, Reads, Receipt, Rejected, Transaction, Unknown, _waiting
+from tessera import Client, NotApplied, Reads, Receipt, Rejected, RequestId, Transaction, Unknown, _waiting
 from tessera._call import HARMLESS, Call
 from tessera._link import TRANSACT
 from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX, Pace
@@ -291,6 +291,15 @@ def test_read_then_write_never_swallows_an_alarm(client: Client, request_number:
 
     with patch.object(client, "_send", send_and_ring), pytest.raises(Alarm):
         client.read_then_write(decide)
+
+
+def test_an_alarm_ends_a_call_under_a_saved_id_and_a_missing_transaction_does_not(client: Client) -> None:
+    saved = RequestId.new("a")
+    assert client.transact(Transaction(saved).put("a", "paid")).committed
+    with patch.object(client, "_send", side_effect=Alarm), pytest.raises(Alarm):
+        client.read_then_write(lambda reads: Transaction().put("a", reads.get("a") or ""), id=saved)
+    nothing: Any = None
+    assert client.read_then_write(lambda _: nothing, id=saved).replayed
 
 
 @pytest.mark.parametrize(

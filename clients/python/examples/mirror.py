@@ -29,7 +29,8 @@ CREATE TABLE IF NOT EXISTS tessera_versions (key bytea NOT NULL, value bytea, ve
 -- A B-tree cannot hold Tessera's longest keys.
 CREATE UNIQUE INDEX IF NOT EXISTS tessera_digests ON tessera_versions (sha256(key));
 CREATE INDEX IF NOT EXISTS tessera_keys ON tessera_versions USING hash (key);
-ALTER TABLE tessera_versions DROP CONSTRAINT IF EXISTS tessera_versions_pkey;
+-- Without a primary key or such an identity, a published table takes no updates.
+ALTER TABLE tessera_versions DROP CONSTRAINT IF EXISTS tessera_versions_pkey, REPLICA IDENTITY FULL;
 CREATE OR REPLACE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
 CREATE TABLE IF NOT EXISTS tessera_parts (
     part int PRIMARY KEY,

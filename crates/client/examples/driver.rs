@@ -31,6 +31,7 @@ async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
                 Ok(Transaction::new().get(payer).put(counter, "x"))
             }
             "open-or-look" => Ok(Transaction::new().get(payer)),
+            "look-if-open" => Ok(Transaction::new().if_exists(counter).get(payer)),
             "pay-if-equal" if read(payer).await? != read(payee).await? => Err(own_error("they differ")),
             "pay-or-crash" if read(payer).await? != read(payee).await? => panic!("they differ"),
             _ => Ok(transfer().append(counter, "x")),
@@ -43,7 +44,7 @@ async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
         (_, None) => client.read_then_write(decide).await?,
         (_, Some(id)) => client.read_then_write_as(id, decide).await?,
     };
-    if verb == "open-or-look" && receipt.entry(0).is_none() {
+    if verb.contains("look") && receipt.entry(0).is_none() {
         return Err(own_error("no results"));
     }
     Ok(receipt.verdict)

@@ -58,7 +58,12 @@ fn connector(
             let address = uri.authority().map_or("", |authority| authority.as_str());
             let socket = reach(address, gateway).await?;
             Ok(TokioIo::new(match tls {
-                Some(tls) => Box::pin(tls.connect(port, address, socket).await?),
+                Some(tls) => {
+                    // The last connection may have ended because the old certificate is revoked.
+                    let renewed = tls.clone();
+                    _ = tokio::task::spawn_blocking(move || renewed.reload()).await;
+                    Box::pin(tls.connect(port, address, socket).await?)
+                }
                 None => socket,
             }))
         })

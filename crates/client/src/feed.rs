@@ -11,7 +11,7 @@ use tessera_api::limits::FEED_BATCH_BYTES_MAX;
 use tessera_api::pb::feed_client::FeedClient;
 pub use tessera_api::pb::{FeedBatch as Batch, FeedTransaction as Transaction, FeedWrite as Write, Verdict};
 use tessera_api::{pb, trusted_code};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 use tonic::{Code, Response, Status};
 use tower::ServiceExt;
 
@@ -20,6 +20,8 @@ use crate::{Cause, Error, Tls, connect};
 
 /// A server sends a batch every second.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A call gets on only while it is polled, so no more than this of a consumer's absence counts as silence.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
@@ -72,7 +74,8 @@ struct Call {
     /// The lock only keeps the feed `Sync`.
     batches: Mutex<BoxStream<'static, Result<Batch, Status>>>,
     arrivals: Arrivals,
-    awaited_since: Option<Instant>,
+    silence: Duration,
+    looked_at: Instant,
 }
 
 impl Feed {
@@ -138,7 +141,12 @@ impl Feed {
             pause.await;
             server.follow(request).await.map(Response::into_inner)
         };
-        Ok(Call { batches: Mutex::new(follow.try_flatten_stream().boxed()), arrivals, awaited_since: None })
+        Ok(Call {
+            batches: Mutex::new(follow.try_flatten_stream().boxed()),
+            arrivals,
+            silence: Duration::ZERO,
+            looked_at: Instant::now(),
+        })
     }
 }
 
@@ -146,12 +154,18 @@ impl Call {
     /// `None` if the server is silent.
     async fn next(&mut self) -> Option<Result<Batch, Status>> {
         loop {
-            let since = *self.awaited_since.get_or_insert_with(Instant::now);
-            if let Ok(batch) = timeout_at((since + SILENCE_MAX).into(), self.batches.get_mut().next()).await {
-                self.awaited_since = None;
+            let before = std::mem::replace(&mut self.looked_at, Instant::now());
+            self.silence = match self.arrivals.last() {
+                Some(last) if last > before => Duration::ZERO,
+                _ => self.silence + (self.looked_at - before).min(LOOK_EVERY),
+            };
+            if self.silence >= SILENCE_MAX {
+                return None;
+            }
+            if let Ok(batch) = timeout(LOOK_EVERY, self.batches.get_mut().next()).await {
+                self.silence = Duration::ZERO;
                 return Some(batch.unwrap_or_else(|| Err(Status::unavailable("the server ended the feed"))));
             }
-            self.awaited_since = Some(self.arrivals.last().filter(|&last| last > since)?);
         }
     }
 }
@@ -159,7 +173,6 @@ impl Call {
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
-    use tokio::time::timeout;
 
     use super::*;
 
@@ -178,5 +191,18 @@ mod tests {
             () = consume => panic!("the second server was never dialled"),
             _ = servers[1].accept() => {}
         }
+    }
+
+    #[tokio::test]
+    async fn a_consumer_s_absence_is_not_its_server_s_silence() {
+        let (sender, batch) = tokio::sync::oneshot::channel();
+        let mut call = Feed::new(["127.0.0.1:1"], Options::default()).unwrap().dial().unwrap();
+        call.batches = Mutex::new(futures_util::stream::once(async { Ok(batch.await.unwrap()) }).boxed());
+        for _ in 0..2 {
+            assert!(timeout(Duration::from_millis(10), call.next()).await.is_err());
+            sleep(SILENCE_MAX).await;
+        }
+        sender.send(Batch::default()).unwrap();
+        assert!(call.next().await.is_some());
     }
 }

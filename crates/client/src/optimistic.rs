@@ -177,14 +177,16 @@ impl<'a> Tries<'a> {
         }
         transaction.id.clone_from(&self.id);
         let sealed = transaction.seal()?;
+        let Some(read) = read.filter(|_| self.is_saved) else { return self.send(sealed).await };
         // A resend under the id would be a replay, which has no results.
-        let results = match read.filter(|_| self.is_saved) {
-            Some(read) => self.client.transact(read).await?.results,
-            None => vec![],
-        };
+        let mut answer = self.client.transact(read.clone()).await?;
         let mut receipt = self.send(sealed).await?;
         if receipt.replayed && receipt.is_committed() {
-            receipt.results = results;
+            if !answer.is_committed() {
+                // Its guards have come true in between.
+                answer = self.client.transact(read).await?;
+            }
+            receipt.results = answer.results;
         }
         Ok(receipt)
     }

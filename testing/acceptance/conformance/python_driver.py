@@ -48,7 +48,7 @@ def look(payer: str, counter: str, marks: bytes | None) -> Transaction:
 
 
 def checked(verb: str, receipt: Receipt) -> Receipt:
-    if verb == "open-or-look" and not receipt.entry(0):
+    if "look" in verb and not receipt.entry(0):
         raise ValueError("no results")
     return receipt
 
@@ -61,6 +61,8 @@ def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: s
             return transfer.put(counter, (reads.get(counter) or b"") + b"x")
         if verb == "open-or-look":
             return look(payer, counter, reads.get(counter))
+        if verb == "look-if-open":
+            return Transaction().if_exists(counter).get(payer)
         if verb != "pay-unread":
             compare(verb, reads.get(payer), reads.get(payee))
         return payment(verb, transfer, counter)

@@ -31,7 +31,7 @@ class Relay:
         self.rules: dict[bytes, Rule] = {}
         """Each is for the transactions that have these bytes in them, but for probes."""
         self.before_outcome: Callable[[], object] = lambda: None
-        self.cut_off: set[str] = set()
+        self.cut_off: dict[str, grpc.StatusCode] = {}
         """These nodes keep their connections, and fail every transaction."""
         node = grpc.insecure_channel(cluster.nodes["n1"]["addr"], CHANNEL_OPTIONS)
         self._channel = stack.enter_context(node)
@@ -78,7 +78,7 @@ class Relay:
 
     def _transact(self, node: str, request: pb.TransactRequest) -> pb.TransactResponse:
         if node in self.cut_off:
-            raise Failure(grpc.StatusCode.UNAVAILABLE)
+            raise Failure(self.cut_off[node])
         body = request.SerializeToString()
         for mark, rule in self.rules.copy().items():
             if mark in body and b"tessera-probe" not in body:

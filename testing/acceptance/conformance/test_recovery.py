@@ -8,6 +8,7 @@ from itertools import count
 from pathlib import Path
 
 import pytest
+from grpc import StatusCode
 from relay import Relay
 
 from cluster import PATIENCE, Cluster, eventually, free_ports
@@ -33,7 +34,10 @@ def start(stack: ExitStack, addresses: str, timeout: int = PATIENCE, inside: Com
     return ask
 
 
-def test_a_balancer_has_led_to_a_node_that_is_then_cut_off(three: Cluster, stack: ExitStack) -> None:
+@pytest.mark.parametrize("code", [StatusCode.UNAVAILABLE, StatusCode.ABORTED])
+def test_a_balancer_has_led_to_a_node_that_is_then_cut_off(
+    three: Cluster, stack: ExitStack, code: StatusCode
+) -> None:
     three.tessera("put acct/a 100")
     relay, port = Relay(three, stack), stack.enter_context(free_ports())
     first, second, _ = (("127.0.0.1", int(it.split(":")[1])) for it in relay.advertised.values())
@@ -43,7 +47,7 @@ def test_a_balancer_has_led_to_a_node_that_is_then_cut_off(three: Cluster, stack
     )
     ask = start(stack, f"127.0.0.1:{port}", timeout=PATIENCE // 2)
     assert ask("pay", "-") == COMMITTED
-    relay.cut_off.add("n1")
+    relay.cut_off["n1"] = code
     assert ask("pay", "-") == COMMITTED
 
 

@@ -177,6 +177,20 @@ def test_a_try_that_only_reads_has_its_results(scene: Scene, id: str) -> None:
     assert (scene.ask("open-or-look", id == "saved"), scene.marks()) == ("committed", b"o")
 
 
+def test_a_read_whose_guard_has_just_come_true_has_its_results(scene: Scene) -> None:
+    sendings = count()
+
+    @scene.rule
+    def it_is_opened_and_an_answer_is_lost(_: str, request: pb.TransactRequest) -> pb.TransactResponse:
+        if request.HasField("id") and not next(sendings):
+            scene.direct.transact(Transaction().put(scene.counter, "o"))
+            scene.relay.pass_on(request)
+            raise Failure(StatusCode.UNAVAILABLE)
+        return scene.relay.pass_on(request)
+
+    assert scene.ask("look-if-open") == "committed"
+
+
 def test_one_deadline_covers_all_of_a_read_then_write(cluster: Cluster, stack: ExitStack) -> None:
     """The first read takes 9 s of 10, and then some request gets no answer. A new timeout for that would end at 19 s."""
     over = Event()

@@ -44,6 +44,8 @@ func run(client *tessera.Client, verb, payer, payee, counter, saved string) (tes
 			if decided = tessera.NewTransaction().Get(payer); read(counter) == "" {
 				decided.Put(counter, []byte("x"))
 			}
+		case "look-if-open":
+			decided = tessera.NewTransaction().IfExists(counter).Get(payer)
 		case "pay-if-equal":
 			if read(payer) != read(payee) {
 				err = cmp.Or(err, errors.New("they differ"))
@@ -71,7 +73,7 @@ func run(client *tessera.Client, verb, payer, payee, counter, saved string) (tes
 	default:
 		receipt, err = client.ReadThenWrite(ctx, decide)
 	}
-	if verb == "open-or-look" && receipt.Entry(0) == nil {
+	if strings.Contains(verb, "look") && receipt.Entry(0) == nil {
 		err = cmp.Or(err, errors.New("no results"))
 	}
 	return receipt.Outcome, err

@@ -198,7 +198,8 @@ class Call:
             self._rejection = Rejected(code.name, message)
         if code is StatusCode.DEADLINE_EXCEEDED:
             return self._pace.hedge
-        if code not in HARMLESS or code is StatusCode.NOT_FOUND:
+        keeps_aborting = code is StatusCode.ABORTED and link in self._failures
+        if code not in HARMLESS or code is StatusCode.NOT_FOUND or keeps_aborting:
             link.shun()
         self._cause = f"{link.address}: {message}"
         self._failures[link] = self._failures.get(link, 0) + 1

@@ -33,7 +33,7 @@ class AsyncReads:
         self._read = read
         self._seen: dict[bytes, Entry | None] = {}
         self._is_interrupted = False
-        """A signal's handler has raised during a read, which no further try may swallow."""
+        """A signal's handler has raised during a read, which must end the call."""
 
     async def get(self, key: Data) -> bytes | None:
         """As `Reads.get`."""
@@ -56,7 +56,7 @@ class AsyncReads:
 
     async def _confirm(self) -> None:
         """Raises `Stale` if what was read may never have held together."""
-        if len(self._seen) > 1 and not self._is_interrupted:
+        if len(self._seen) > 1:
             # With more premises than fit in a request, no try could commit either.
             with contextlib.suppress(Rejected):
                 await self._read(self._premised(Transaction()))
@@ -89,9 +89,11 @@ class Tries:
         try:
             try:
                 decided = await decide(reads)
-            except (NotApplied, Unknown):
-                raise
+                if not isinstance(decided, Transaction):
+                    raise TypeError(f"the function must return a Transaction, not {type(decided).__name__}")
             except Exception as failure:
+                if isinstance(failure, (NotApplied, Unknown)) or reads._is_interrupted:
+                    raise
                 return await self._instead_of(failure, reads)
             try:
                 return await self._commit(decided, reads)
@@ -122,15 +124,19 @@ class Tries:
             self._id, self._in_doubt = None, False
         self._id, home, body = encode_request(reads._premised(decided, self._id))
         # A resend under the id would be a replay, which has no results.
-        is_read_first = self._saved and not writes(decided)
-        results = (await self._read(reads._premised(decided))).results if is_read_first else ()
+        read = await self._read(reads._premised(decided)) if self._saved and not writes(decided) else None
         try:
             receipt = await self._session._send(self._id, home, body, self._in_doubt, self._deadline)
         except Stale as stale:
             # A premise that a key is absent can come true again, and let a late sending run.
             self._in_doubt = stale.in_doubt and self._id is not None
             raise
-        return replace(receipt, results=results) if receipt.replayed and receipt.committed else receipt
+        if read is None or not (receipt.replayed and receipt.committed):
+            return receipt
+        if not read.committed:
+            # Its guards have come true in between.
+            read = await self._read(reads._premised(decided))
+        return replace(receipt, results=read.results)
 
     async def _read(self, transaction: Transaction) -> Receipt:
         return await self._session._send(*encode_request(transaction), False, self._deadline)

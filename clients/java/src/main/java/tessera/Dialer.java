@@ -35,20 +35,24 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
   /** Holds the largest batch of answers, so that flow control never adds a round trip to a scan. */
   private static final int WINDOW_BYTES = 8 << 20;
 
+  private static final long CACHED_FOR = 30 * Pace.SECOND;
   private static final int MAP_BYTES_MAX = 64 << 20;
   private static final Executor BLOCKING =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tessera-dialer", true));
 
   /**
    * The JVM keeps a name's addresses for 30 s, and only the application can change that. But it
-   * tells spellings apart, which DNS does not, so each second of a minute has its own capitals.
+   * tells spellings apart, which DNS does not, so they take turns, and each has left the cache when
+   * its turn comes again.
    */
   static InetAddress[] lookUpAnew(String host) throws IOException {
     if (host.contains(":")) {
       return InetAddress.getAllByName(host);
     }
     char[] spelling = host.toCharArray();
-    long bits = Math.floorMod(System.nanoTime() / Pace.SECOND, 64);
+    long spellings = 1L << Math.min(6, host.chars().filter(Character::isLetter).count());
+    long turn = CACHED_FOR / Math.max(1, spellings - 1);
+    long bits = Math.floorMod(System.nanoTime() / turn, spellings);
     for (int at = 0; at < spelling.length; at++) {
       if (Character.isLetter(spelling[at])) {
         spelling[at] =

@@ -90,9 +90,13 @@ final class Tries {
     // A resend under the id would be a replay, which has no results.
     Receipt read = isSaved && !decided.writes() ? read(decided, reads) : null;
     Receipt receipt = send(request);
-    return read != null && receipt.isReplayed() && receipt.isCommitted()
-        ? new Receipt(receipt.outcome(), receipt.id(), true, read.results())
-        : receipt;
+    if (read == null || !receipt.isReplayed() || !receipt.isCommitted()) {
+      return receipt;
+    } else if (!read.isCommitted()) {
+      // Its guards have come true in between.
+      read = read(decided, reads);
+    }
+    return new Receipt(receipt.outcome(), receipt.id(), true, read.results());
   }
 
   private Receipt send(Request<?, TransactResponse> request) {

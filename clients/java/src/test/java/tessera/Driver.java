@@ -84,6 +84,8 @@ record Driver(Client client) {
           } else if (verb.equals("open-or-look")) {
             Transaction look = new Transaction().get(payer);
             return read.apply(counter).isEmpty() ? look.put(counter, "x") : look;
+          } else if (verb.equals("look-if-open")) {
+            return new Transaction().ifExists(counter).get(payer);
           } else if (verb.equals("pay-unread") || read.apply(payer).equals(read.apply(payee))) {
             return transfer.apply(new Transaction()).append(counter, "x");
           } else if (verb.equals("pay-or-crash")) {
@@ -102,7 +104,7 @@ record Driver(Client client) {
       return client.transactAsync(payment.append(counter, "x")).join().outcome();
     }
     Receipt receipt = id == null ? client.readThenWrite(decide) : client.readThenWrite(id, decide);
-    if (verb.equals("open-or-look") && receipt.entry(0).isEmpty()) {
+    if (verb.contains("look") && receipt.entry(0).isEmpty()) {
       throw new IllegalStateException("no results");
     }
     return receipt.outcome();

@@ -65,10 +65,16 @@ struct Authorities(Vec<(Arc<dyn ClientCertVerifier>, SystemTime)>);
 impl Authorities {
     fn trusted_until(&self, chain: &[CertificateDer]) -> Option<SystemTime> {
         let now = SystemTime::now();
-        let vouching =
-            self.0.iter().filter(|(verifier, expires)| now <= *expires && verify(&**verifier, chain).is_ok());
-        let last = vouching.map(|(_, expires)| *expires).max()?;
-        Some(chain.iter().filter_map(|certificate| expiry_of(certificate)).fold(last, SystemTime::min))
+        let vouching = self
+            .0
+            .iter()
+            .filter(|(verifier, expires)| now <= *expires && verify(&**verifier, chain, now).is_ok());
+        let ends = vouching.filter_map(|(verifier, expires)| {
+            // A bundle may have intermediates that are not on the path.
+            let expiries = chain.iter().filter_map(|certificate| expiry_of(certificate));
+            Some(expiries.filter(|&at| verify(&**verifier, chain, at).is_ok()).max()?.min(*expires))
+        });
+        ends.max()
     }
 }
 
@@ -108,7 +114,7 @@ impl Credentials {
         let lenient = verifiers.allow_unauthenticated().build().map_err(Error::at(&trusted_path))?;
         let blame =
             |error: rustls::Error| unusable_key(chain.iter().chain(&trusted)).unwrap_or(error.to_string());
-        verify(&*verifier, &chain).map_err(blame).map_err(Error::at(&chain_path))?;
+        verify(&*verifier, &chain, SystemTime::now()).map_err(blame).map_err(Error::at(&chain_path))?;
         let expires = authorities.trusted_until(&chain).ok_or("the authority has expired");
         let expires = expires.map_err(Error::at(&trusted_path))?;
         let identity = Identity::read(&chain[0]).map_err(Error::at(&chain_path))?;
@@ -205,9 +211,14 @@ fn unusable_key<'a>(certificates: impl IntoIterator<Item = &'a CertificateDer<'a
     })
 }
 
-fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
+fn verify(
+    verifier: &dyn ClientCertVerifier,
+    chain: &[CertificateDer],
+    at: SystemTime,
+) -> Result<(), rustls::Error> {
     let (own, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
-    verifier.verify_client_cert(own, intermediates, UnixTime::now()).map(drop)
+    let at = UnixTime::since_unix_epoch(at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default());
+    verifier.verify_client_cert(own, intermediates, at).map(drop)
 }
 
 fn paths(folder: &Path) -> [PathBuf; 3] {

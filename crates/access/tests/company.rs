@@ -47,6 +47,11 @@ impl Order {
             self.issuing_key,
             &format!("-subj /CN=issuing -CA root.crt -CAkey root.key {is_authority}"),
         );
+        issue(
+            "former",
+            P256,
+            &format!("-subj /CN=former -CA root.crt -CAkey root.key -days 1 {is_authority}"),
+        );
         let Self { units, usage, .. } = self;
         let fields = format!(
             "-subj /O=Company{units}/CN=db1 -CA issuing.crt -CAkey issuing.key -addext basicConstraints=CA:FALSE \
@@ -112,4 +117,10 @@ fn renewal_is_due_by_the_share_of_life_that_is_left() {
         let tls = Tls::load(authority.issue(&holder, &[]).unwrap()).unwrap();
         assert_eq!(tls.expires().duration_since(tls.renewal_due()).unwrap().as_secs() / 3600, hours_before);
     }
+}
+
+#[test]
+fn an_intermediate_that_is_not_on_the_path_shortens_no_life() {
+    let tls = Order { chain: &["tls", "issuing", "former"], ..USUAL }.load().unwrap();
+    assert!(tls.expires() > SystemTime::now() + 89 * DAY);
 }

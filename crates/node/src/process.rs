@@ -29,7 +29,7 @@ pub struct Process {
 impl Process {
     /// Tells the rest of the process of a new map, or that there is none any more.
     pub fn publish(&self, map: Option<&Map>) {
-        map.inspect(|map| self.revoked.follow(map));
+        map.inspect(|map| _ = self.revoked.follow(map));
         self.peers.set_map(map);
         let previous = self.map.send_replace(map.cloned());
         let Some(map) = map else { return };

@@ -73,7 +73,8 @@ impl RevokedNames {
         self.list.subscribe()
     }
 
-    pub(crate) fn follow(self: &Arc<Self>, map: &Map) {
+    /// Returns whether the list has changed.
+    pub(crate) fn follow(self: &Arc<Self>, map: &Map) -> bool {
         let mut state = self.state.lock();
         state.is_candidate = false;
         let earlier =
@@ -83,12 +84,13 @@ impl RevokedNames {
             Some(note) if note.since > map.epoch() => Note { names: note.names.with(map.revoked()), ..*note },
             _ => Note { cluster: map.cluster(), since: map.epoch(), names: map.revoked().clone() },
         };
-        self.publish(note.names.clone());
+        let has_changed = self.publish(note.names.clone());
         if earlier != Some(&note) {
             state.note = Ok(Some(note));
             let names = self.clone();
             _ = threads::spawn("revoked", move || names.sync());
         }
+        has_changed
     }
 
     /// The disk has been read, and has no map.
@@ -98,7 +100,7 @@ impl RevokedNames {
         let mut state = self.state.lock();
         state.is_candidate = true;
         match &state.note {
-            Ok(note) => self.publish(note.as_ref().map(|note| note.names.clone()).unwrap_or_default()),
+            Ok(note) => _ = self.publish(note.as_ref().map(|note| note.names.clone()).unwrap_or_default()),
             Err(error) => warn!(
                 "cannot read {} ({error}), so this node accepts no certificate until it has joined its cluster",
                 self.path.display()
@@ -114,9 +116,9 @@ impl RevokedNames {
         }
     }
 
-    fn publish(&self, names: Revoked) {
+    fn publish(&self, names: Revoked) -> bool {
         let list = RevocationList::Known(names);
-        self.list.send_if_modified(|earlier| std::mem::replace(earlier, list.clone()) != list);
+        self.list.send_if_modified(|earlier| std::mem::replace(earlier, list.clone()) != list)
     }
 
     /// Blocks until the file has the list. False if it could not be written.

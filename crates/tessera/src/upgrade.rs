@@ -65,6 +65,7 @@ pub fn newest_version(reported: u32) -> u32 {
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     let mut cluster = Cluster::open(&common.addr).await?;
+    cluster.catch_up().await;
     let mut status = Status::of(&cluster).await;
     if let Command::Finalize { without } = command
         && cluster.map.version() < NEWEST

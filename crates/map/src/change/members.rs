@@ -100,7 +100,7 @@ impl Draft {
         Ok(())
     }
 
-    /// The addresses belong to the name, so its lost members are expected at the new ones too.
+    /// The name's lost members on the same machine move with it. One at another address is still expected there.
     pub(super) fn readdress(
         &mut self,
         node: NodeId,
@@ -112,9 +112,9 @@ impl Draft {
         if !is_news || !self.map.is_present(node) {
             return Err(Refusal::Outdated);
         }
-        for member in
-            self.rejoinable(&member.profile.name).into_iter().map(|(lost, _)| lost).chain([member.clone()])
-        {
+        let lost = self.rejoinable(&member.profile.name).into_iter().map(|(lost, _)| lost);
+        let beside_it = lost.filter(|lost| lost.profile.peer_address == member.profile.peer_address);
+        for member in beside_it.chain([member.clone()]) {
             let profile = Profile {
                 peer_address: peer.clone(),
                 client_address: client.clone(),

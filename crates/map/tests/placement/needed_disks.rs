@@ -86,3 +86,13 @@ fn no_series_of_unforced_changes_ends_the_return_of_a_needed_disk() {
         }
     }
 }
+
+#[test]
+fn a_disk_is_still_expected_on_its_machine_when_its_node_moves_again() {
+    let mut cluster = Cluster::found(3, 3, 1, 3);
+    cluster.make(Change::Condemn(LOST));
+    cluster.make(join(&cluster.map, "n3", "elsewhere:1"));
+    let node = cluster.map.last_node();
+    cluster.make(Change::Readdress { node, peer_address: "third:1".into(), client_address: "".into() });
+    assert_eq!(cluster.map.draft([&join(&cluster.map, "n3", "n3:1")]).1, [Err(Refusal::Outdated)]);
+}

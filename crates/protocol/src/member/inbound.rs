@@ -91,9 +91,11 @@ impl Member {
 
         let context = &mut self.context;
         let (wall, was_piled_up) = (packet.wall, context.has_piled_up(from));
-        if was_piled_up {
+        // The first sample lets a node take requests, before which it must know who was revoked in its absence.
+        let counts = context.clock.is_checked() || packet.epoch <= context.map.epoch();
+        if counts && was_piled_up {
             context.clock.sample_if_lacking(&context.map, from, wall);
-        } else {
+        } else if counts {
             context.clock.sample(&context.map, from, wall);
         }
         if context.is_down(from) {
@@ -116,7 +118,7 @@ impl Member {
             self.read(*packet);
         }
         // It has brought the echo, and so is fresh.
-        if was_piled_up && !self.context.has_piled_up(from) {
+        if counts && was_piled_up && !self.context.has_piled_up(from) {
             self.context.clock.sample(&self.context.map, from, wall);
         }
         if stale {

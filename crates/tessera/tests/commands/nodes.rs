@@ -172,3 +172,30 @@ fn a_disk_comes_back_at_either_address_after_its_node_has_rejoined_at_a_new_one(
         eventually("the range serves", || (dev.run("get papers/0").code == Some(0)).then_some(()));
     }
 }
+
+#[test]
+fn force_passes_over_a_present_disk_that_holds_nothing() {
+    let (dev, [leaver, dead]) = disown_a_replica_that_is_never_refilled();
+    let folder = dev.folder().join(&leaver);
+    std::fs::rename(folder.join("data"), folder.join("earlier")).unwrap();
+    let empty = dev.start_again(&leaver);
+    eventually("it joins", || empty.stderr().contains("a member of the cluster").then_some(()));
+    let _drain = dev.spawn(["node", "drain", &leaver]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("its present disk holds nothing", || {
+        let status = async {
+            tessera_client::admin(&dev.address(), None)
+                .unwrap()
+                .status(tessera_api::pb::StatusRequest::default())
+                .await
+        };
+        let map = tessera_api::decode_map(&runtime.block_on(status).ok()?.get_ref().map).unwrap();
+        let member = map.member_named(&leaver)?;
+        (!member.standing.stays() && map.held_by(member.id).next().is_none()).then_some(())
+    });
+    dev.signal(&dead, Signal::KILL);
+    dev.wait_for_end(&dead);
+    dev.run(&format!("node remove {leaver}")).fails(4, "would have no majority without");
+    dev.run(&format!("node disown {leaver} --force")).succeeds();
+    dev.run(&format!("node remove {leaver}")).succeeds();
+}

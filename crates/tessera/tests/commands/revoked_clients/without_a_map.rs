@@ -177,3 +177,29 @@ fn an_archive_that_has_lost_its_revoked_names_is_restored_only_through_an_import
     run(&format!("init --restore file://{root}/imported")).succeeds();
     assert_eq!(run("get acct/1").succeeds(), "100");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starting_node_runs_nothing_for_a_client_that_was_revoked_in_its_absence() {
+    let mut dev = start();
+    dev.via = "n2";
+    dev.signal("n1", Signal::KILL);
+    dev.wait_for_end("n1");
+    for name in (0..5).map(|number| format!("wallet{number}")) {
+        dev.certify(&format!("read-write {name} --prefix acct/"));
+        dev.run(&format!("cert revoke {name}")).succeeds();
+        let tls = Tls::load(dev.certs(&name)).unwrap();
+        let store = StoreClient::new(tessera_client::channel(&dev.text("n1", "addr"), Some(&tls)).unwrap());
+        let put = async || {
+            let uuid = uuid::Uuid::now_v7().as_bytes().to_vec().into();
+            let put = pb::Put { key: "acct/1".into(), value: "1".into() };
+            let operations = vec![pb::Operation { kind: Some(pb::operation::Kind::Put(put)) }];
+            let id = Some(pb::RequestId { uuid, home_key: "acct/1".into() });
+            store.clone().transact(pb::TransactRequest { id, operations, ..Default::default() }).await
+        };
+        let keep_putting =
+            async |_| while !put().await.is_err_and(|it| it.code() == Code::PermissionDenied) {};
+        let _node = dev.start_again("n1");
+        timeout(PATIENCE, futures_util::future::join_all((0..64).map(keep_putting))).await.unwrap();
+        assert_eq!(dev.run("scan --prefix acct/").succeeds(), "");
+    }
+}

@@ -1368,6 +1368,7 @@ type ArchiveReport struct {
 	Spans         []*ArchivedSpan        `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	HasLeftovers  bool                   `protobuf:"varint,4,opt,name=has_leftovers,json=hasLeftovers,proto3" json:"has_leftovers,omitempty"`
 	LogLosses     uint64                 `protobuf:"varint,5,opt,name=log_losses,json=logLosses,proto3" json:"log_losses,omitempty"`
+	UnshippedFrom uint64                 `protobuf:"varint,6,opt,name=unshipped_from,json=unshippedFrom,proto3" json:"unshipped_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1434,13 @@ func (x *ArchiveReport) GetHasLeftovers() bool {
 func (x *ArchiveReport) GetLogLosses() uint64 {
 	if x != nil {
 		return x.LogLosses
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetUnshippedFrom() uint64 {
+	if x != nil {
+		return x.UnshippedFrom
 	}
 	return 0
 }
@@ -5006,14 +5014,15 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05_life\"6\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x04R\brequests\"\xb3\x01\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\"\xda\x01\n" +
 	"\rArchiveReport\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12.\n" +
 	"\x05spans\x18\x03 \x03(\v2\x18.tessera.v1.ArchivedSpanR\x05spans\x12#\n" +
 	"\rhas_leftovers\x18\x04 \x01(\bR\fhasLeftovers\x12\x1d\n" +
 	"\n" +
-	"log_losses\x18\x05 \x01(\x04R\tlogLosses\"\xbb\x01\n" +
+	"log_losses\x18\x05 \x01(\x04R\tlogLosses\x12%\n" +
+	"\x0eunshipped_from\x18\x06 \x01(\x04R\runshippedFrom\"\xbb\x01\n" +
 	"\fArchivedSpan\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

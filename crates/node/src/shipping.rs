@@ -56,6 +56,8 @@ pub struct ArchiveStatus {
     pub log_losses: u64,
     /// It holds no range any more, but has yet to ship some of their times.
     pub has_leftovers: bool,
+    /// As [`Changelog::unshipped_from`].
+    pub unshipped_from: Option<Timestamp>,
     pub spans: Vec<SpanStatus>,
 }
 
@@ -69,9 +71,10 @@ impl Archiver {
         let link = self.link.lock().clone()?;
         let failure = link.failures.iter().find_map(|failure| failure.lock().clone());
         let spans = duties.iter().map(|duty| link.known.lock().status(duty)).collect();
-        let has_leftovers = duties.is_empty() && link.with_log(Changelog::has_unshipped)?;
+        let unshipped_from = link.with_log(Changelog::unshipped_from)?;
         Some(ArchiveStatus {
-            has_leftovers,
+            has_leftovers: duties.is_empty() && unshipped_from.is_some(),
+            unshipped_from,
             since: link.since,
             failure,
             log_bytes: link.with_log(Changelog::bytes)?,

@@ -66,7 +66,7 @@ pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status>
 }
 
 pub fn report(
-    ArchiveStatus { since, failure, spans, has_leftovers, log_losses, .. }: ArchiveStatus,
+    ArchiveStatus { since, failure, spans, has_leftovers, log_losses, unshipped_from, .. }: ArchiveStatus,
 ) -> pb::ArchiveReport {
     let span = |SpanStatus { duty, lag, base }| pb::ArchivedSpan {
         range: duty.range.0,
@@ -84,6 +84,7 @@ pub fn report(
     pb::ArchiveReport {
         since: since.0,
         has_leftovers,
+        unshipped_from: unshipped_from.map_or(0, |time| time.0.max(1)),
         log_losses,
         failure: failure.unwrap_or_default(),
         spans: spans.into_iter().map(span).collect(),

@@ -12,7 +12,7 @@ use tessera_model::Timestamp;
 use tonic::{Code, Status};
 
 use super::confirm::{self, in_contract, wait_until_confirmed};
-use super::restorable::wait_until_restorable;
+use super::restorable::wait_until_shipped;
 use super::time;
 use crate::cluster::{Cluster, PATIENCE, ask_each};
 use crate::common::Common;
@@ -71,20 +71,19 @@ pub async fn stop(force: bool, common: &Common) -> Result<()> {
     let patience = if force { FORCED_STOP_PATIENCE } else { STOP_PATIENCE } + 2 * to.tick;
     let request =
         |at: Timestamp, closes| pb::ConfirmCutRequest { archive: Some(in_contract(&to)), at: at.0, closes };
-    let last = match tokio::time::timeout(patience, wait_until_restorable(&mut cluster, false))
-        .await
-        .ok()
-        .transpose()?
-    {
-        Some(at) => match confirm::confirm(&cluster, request(at, false), PROBE_PATIENCE).await {
-            Ok(()) => Ok(at),
-            Err(status) => Err(format!("the last cut was not found in the archive ({})", status.message())),
-        },
-        None => Err("the archive still lacks the last writes".into()),
-    };
+    let last =
+        match tokio::time::timeout(patience, wait_until_shipped(&mut cluster)).await.ok().transpose()? {
+            Some(at) => match confirm::confirm(&cluster, request(at, false), PROBE_PATIENCE).await {
+                Ok(()) => Ok(at),
+                Err(status) => {
+                    Err(format!("the last cut was not found in the archive ({})", status.message()))
+                }
+            },
+            None => Err("the archive still lacks some writes".into()),
+        };
     let at = match last {
         Err(why) if !force => {
-            let advice = "run `tessera backup now`, which waits for the last writes, or stop with --force";
+            let advice = "try again once `tessera backup now` has succeeded, or stop it with --force";
             return Err(Exit::Refused.because(format!("the backup goes on, since {why}; {advice}")));
         }
         last => last.inspect_err(|why| note(format_args!("warning: {why}"))).ok(),

@@ -74,6 +74,27 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
     }
 }
 
+/// Also waits until no node that answers has older writes to ship. A new holder's base can make the present restorable before that.
+pub async fn wait_until_shipped(cluster: &mut Cluster) -> Result<Timestamp> {
+    let at = wait_until_restorable(cluster, false).await?;
+    let is_behind = |archive: &pb::ArchiveReport| (1..at.0).contains(&archive.unshipped_from);
+    let (mut reports, mut shown_at) = (cluster.reports(|_| true).await, Instant::now());
+    loop {
+        reports.retain(|_, report| report.archive.as_ref().is_some_and(is_behind));
+        if reports.is_empty() {
+            return Ok(at);
+        }
+        if shown_at.elapsed() >= SHOWN_EVERY {
+            shown_at = Instant::now();
+            let names = reports.keys().filter_map(|&node| Some(&cluster.map.member(node)?.profile.name));
+            note(format_args!("waiting for the older writes of {}", some_of(names)));
+        }
+        tokio::time::sleep(ASKED_EVERY).await;
+        let later = cluster.reports(|node| reports.contains_key(&node)).await;
+        reports.extend(later);
+    }
+}
+
 /// Goes on to a newer map if some node has one, and fails unless that names the same archive.
 async fn refresh(cluster: &mut Cluster, since: Epoch, newest: Option<u64>) -> Result<()> {
     if newest > Some(cluster.map.epoch().0) {

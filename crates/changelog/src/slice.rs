@@ -78,7 +78,7 @@ impl Slicer {
         }
     }
 
-    /// Call it after the writes of the break's own frame. A range that comes back has two breaks, with none of its writes between.
+    /// Call it anywhere between the break and the span's next mark. No write between those counts, or has passed one that does.
     pub fn go_back_over_break(&mut self, Break { span, whole }: &Break) {
         self.settle(span);
         all_times(span).without(whole).iter().for_each(|region| self.unvouched.add(&region));

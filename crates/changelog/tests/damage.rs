@@ -1,5 +1,7 @@
 //! Whatever happens to its files, a log gives true slices or none.
 
+#[path = "damage/breaks.rs"]
+mod breaks;
 #[path = "damage/failures.rs"]
 mod failures;
 

@@ -14,7 +14,7 @@ back, and the rule that no needed disk is given up had no case for it.
 The rule now [reads what a change gives up from its
 edits](bug-a-disk-can-never-come-back-once-its-node-has-rejoined-at-a-new-address.md). `status` counts the earlier disks
 of a draining node, and `node remove` says that a folder can be deleted only if none of them holds a range. `node disown
---force` also takes a node that is already lost, so that a stolen key can still be made void.
+--earlier --force` gives such a disk up, so that a stolen key can still be made void.
 
 ## Cost
 

@@ -15,7 +15,12 @@ took the present disk first. The running node joined again, got a vote, and the 
 
 ## Fix
 
-The command passes over a disk that holds no range, if the node has one that does.
+`--earlier` names the earlier disks, and the manual and the script use it.
+
+## Fixes that failed
+
+The command first passed over a disk that held no range. The script passed unchanged, but [a retry could still give up
+another disk](bug-retrying-disown-after-an-unknown-outcome-gives-up-a-needed-disk.md).
 
 ## Cost
 
@@ -23,4 +28,4 @@ None.
 
 ## Test
 
-`force_passes_over_a_present_disk_that_holds_nothing`, in `commands/nodes.rs`.
+`an_earlier_disk_is_given_up_without_the_present_one`, in `commands/nodes.rs`.

@@ -45,11 +45,19 @@ WORKS, IS_REFUSED = "COMMITTED COMMITTED 0 2", "COMMITTED refused 0 1"
     [
         ("", f"_forks.PATIENCE = {PATIENCE}", WORKS),
         ("1.78.2", "", IS_REFUSED),
+        ("", "os.environ['GRPC_ENABLE_FORK_SUPPORT'] = '0'", IS_REFUSED),
         ("", f"_forks.PATIENCE = {PATIENCE}; held = leave_open(lambda: Client(nowhere))", WORKS),
         ("", "_forks.PATIENCE = 0; held = leave_open(lambda: Client(nowhere))", IS_REFUSED),
         ("", "held = leave_open(lambda: list(Feed(nowhere)))", IS_REFUSED),
     ],
-    ids=["idle", "an old grpcio", "a call that ends in time", "a call that does not", "a feed"],
+    ids=[
+        "idle",
+        "an old grpcio",
+        "no fork support",
+        "a call that ends in time",
+        "a call that does not",
+        "a feed",
+    ],
 )
 def test_a_client_that_is_made_after_a_fork(three: Cluster, version: str, before: str, story: str) -> None:
     program = OPENING + before + FORK

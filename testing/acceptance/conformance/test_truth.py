@@ -175,6 +175,7 @@ def test_a_try_that_only_reads_has_its_results(scene: Scene, id: str) -> None:
         return response
 
     assert (scene.ask("open-or-look", id == "saved"), scene.marks()) == ("committed", b"o")
+    assert next(looks)
 
 
 def test_a_read_whose_guard_has_just_come_true_has_its_results(scene: Scene) -> None:

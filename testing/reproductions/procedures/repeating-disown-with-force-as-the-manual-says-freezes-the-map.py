@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One of five nodes has lost its disk, runs on a new one, and is being drained. Another node dies. The first one's
-removal is refused, since a range needs its earlier disk. docs/operations.md says to run `tessera node disown NAME --force`,
+removal is refused, since a range needs its earlier disk. docs/operations.md said to run `tessera node disown NAME --force`,
 which "gives up the node's present disk first, and then an earlier one each time that it is repeated".
 
 The repeat never reaches the earlier disk. The node joins again at once, its drain is forgotten, and it is given a vote in
@@ -12,7 +12,7 @@ Promises 41 and 12, and that procedure.
 Cause: `disown` and `addressee` (crates/tessera/src/alarms.rs) prefer the present member, and no option names an earlier
 disk. `Draft::join` (crates/map/src/change/members.rs) keeps a drain only for a namesake that is still present.
 
-With CONTROL=1 the node is stopped first, which the manual does not ask for.
+The script plays the manual's present step, which names the earlier disk. With CONTROL=1 the node is stopped first, which the manual does not ask for.
 """
 
 import os
@@ -40,7 +40,7 @@ if "no majority" not in text:
 if CONTROL:
     leaver.stop()
 for _ in range(5):
-    say(*tessera("node", "disown", leaver.name, "--force", via=[survivor]))
+    say(*tessera("node", "disown", leaver.name, "--earlier", "--force", via=[survivor]))
     time.sleep(3)
     code, text = tessera("node", "remove", leaver.name, via=[survivor])
     if code != 4:

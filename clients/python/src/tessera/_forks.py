@@ -20,7 +20,15 @@ from ._errors import Rejected
 PATIENCE = 1.0
 PAUSE = 0.001
 ADVICE = 'make no client before the fork, or start workers with multiprocessing\'s "spawn"'
-IS_FORKABLE = tuple(map(int, grpc.__version__.split(".")[:2])) >= (1, 80)
+
+
+def obstacle() -> str | None:
+    """Why no child could use gRPC, even if no call is open."""
+    if tuple(map(int, grpc.__version__.split(".")[:2])) < (1, 80):
+        return "under a grpcio older than 1.80"
+    if os.environ.get("GRPC_ENABLE_FORK_SUPPORT", "").lower() in ("0", "f", "false", "n", "no"):
+        return "with GRPC_ENABLE_FORK_SUPPORT off"
+    return None
 
 
 class Forks:
@@ -36,7 +44,7 @@ class Forks:
         """Comes before a client or a feed makes any channel."""
         self._owner = self._owner or os.getpid()
         if self._owner != os.getpid():
-            why = "while a call or a feed was open" if IS_FORKABLE else "under a grpcio older than 1.80"
+            why = obstacle() or "while a call or a feed was open"
             raise Rejected("FAILED_PRECONDITION", f"this process was forked from a client's {why}; {ADVICE}")
 
     def enter(self, is_endless: bool = False) -> object:
@@ -61,7 +69,7 @@ class Forks:
             self.leave(use)
 
     def before(self) -> None:
-        if self._owner != os.getpid() or not IS_FORKABLE:
+        if self._owner != os.getpid() or obstacle():
             return
         self._forking[get_ident()], deadline = False, time.monotonic() + PATIENCE
         while (uses := self._uses.copy()) and not any(uses.values()) and time.monotonic() < deadline:

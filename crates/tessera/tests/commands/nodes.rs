@@ -140,8 +140,9 @@ fn a_disowned_node_is_removed_only_by_force_while_a_range_needs_its_disk() {
     let (dev, [leaver, dead]) = disown_a_replica_that_is_never_refilled();
     dev.signal(&dead, Signal::KILL);
     dev.wait_for_end(&dead);
+    dev.run(&format!("node disown {leaver} --force")).fails(4, "there is no node");
     dev.run(&format!("node remove {leaver}")).fails(4, "would have no majority without");
-    dev.run(&format!("node disown {leaver} --force")).succeeds();
+    dev.run(&format!("node disown {leaver} --earlier --force")).succeeds();
     assert!(dev.run(&format!("node remove {leaver}")).succeeds().contains("still being replaced"));
 }
 
@@ -174,7 +175,7 @@ fn a_disk_comes_back_at_either_address_after_its_node_has_rejoined_at_a_new_one(
 }
 
 #[test]
-fn force_passes_over_a_present_disk_that_holds_nothing() {
+fn an_earlier_disk_is_given_up_without_the_present_one() {
     let (dev, [leaver, dead]) = disown_a_replica_that_is_never_refilled();
     let folder = dev.folder().join(&leaver);
     std::fs::rename(folder.join("data"), folder.join("earlier")).unwrap();
@@ -196,6 +197,6 @@ fn force_passes_over_a_present_disk_that_holds_nothing() {
     dev.signal(&dead, Signal::KILL);
     dev.wait_for_end(&dead);
     dev.run(&format!("node remove {leaver}")).fails(4, "would have no majority without");
-    dev.run(&format!("node disown {leaver} --force")).succeeds();
+    dev.run(&format!("node disown {leaver} --earlier --force")).succeeds();
     dev.run(&format!("node remove {leaver}")).succeeds();
 }

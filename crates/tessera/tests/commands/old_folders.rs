@@ -23,12 +23,12 @@ struct Unpacked {
 }
 
 impl Unpacked {
-    fn new(version: u64) -> Self {
+    fn new(sample: &str) -> Self {
         let _claim = eventually("the ports are free", || TcpListener::bind(("127.0.0.1", PORTS[0] - 1)).ok());
         let folder = TempDir::new().unwrap();
         let path = folder.path().display().to_string();
         let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/formats/samples");
-        shell(&format!("tar -xzf '{samples}/folders-v{version}.tar.gz' -C {path}"));
+        shell(&format!("tar -xzf '{samples}/folders-{sample}.tar.gz' -C {path}"));
         let nodes = (1..=PORTS.len()).map(|number| format!("node n{number} --host 127.0.0.1"));
         for line in ["ca".into(), "admin admin".into()].into_iter().chain(nodes) {
             tessera(&format!("cert {line} --dir {path}/certs")).succeeds();
@@ -87,12 +87,13 @@ impl Unpacked {
 
 #[test]
 fn the_folders_of_each_version_open_whole_and_can_be_finalized() {
-    open_whole_and_finalize(7);
-    open_whole_and_finalize(8);
+    open_whole_and_finalize("v7", 7);
+    open_whole_and_finalize("v8", 8);
+    open_whole_and_finalize("v8-last", 8);
 }
 
-fn open_whole_and_finalize(version: u64) {
-    let cluster = Unpacked::new(version);
+fn open_whole_and_finalize(sample: &str, version: u64) {
+    let cluster = Unpacked::new(sample);
     let facts: Value =
         serde_json::from_slice(&fs::read(format!("{}/facts.json", cluster.path)).unwrap()).unwrap();
     // Alone it can write no epoch.

@@ -28,12 +28,17 @@ fn transactions(lines: &[Value]) -> Vec<&Value> {
 
 #[test]
 fn the_archive_of_version_8_is_restored_with_its_rows_and_outcomes() {
+    restore(" --cluster-version 8", 8);
+    restore("", 9);
+}
+
+fn restore(flags: &str, version: u64) {
     let (place, export, feed, at) = unpack();
     assert!(place.window().contains(&at));
     assert_eq!(place.run("export").succeeds(), export.trim());
 
-    let dev = Dev::start(&format!("--nodes 3 --restore {} --cluster-version 8", place.url));
-    assert_eq!(dev.json("status")["cluster_version"], 8);
+    let dev = Dev::start(&format!("--nodes 3 --restore {}{flags}", place.url));
+    assert_eq!(dev.json("status")["cluster_version"], version);
     let copy = Place::folder();
     dev.run(&format!("backup start --to {}", copy.url)).succeeds();
     assert_eq!(copy.run("export").succeeds(), export.trim());

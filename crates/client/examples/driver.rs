@@ -31,7 +31,7 @@ async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
                 Ok(Transaction::new().get(payer).put(counter, "x"))
             }
             "open-or-look" => Ok(Transaction::new().get(payer)),
-            "look-if-open" => Ok(Transaction::new().if_exists(counter).get(payer)),
+            "look-if-open" => read(payee).await.map(|_| Transaction::new().if_exists(counter).get(payer)),
             "pay-if-equal" if read(payer).await? != read(payee).await? => Err(own_error("they differ")),
             "pay-or-crash" if read(payer).await? != read(payee).await? => panic!("they differ"),
             _ => Ok(transfer().append(counter, "x")),

@@ -18,7 +18,7 @@ async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: s
             return transfer.put(counter, (await reads.get(counter) or b"") + b"x")
         if verb == "open-or-look":
             return look(payer, counter, await reads.get(counter))
-        if verb == "look-if-open":
+        if verb == "look-if-open" and await reads.get(payee):
             return Transaction().if_exists(counter).get(payer)
         if verb != "pay-unread":
             compare(verb, await reads.get(payer), await reads.get(payee))

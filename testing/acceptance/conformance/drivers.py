@@ -18,7 +18,7 @@ These take the same words:
     pay-or-crash    the same, but it panics or fails an assertion
     open-or-look    the function reads COUNTER, and returns a get of PAYER, and a put of "x" if COUNTER is absent;
                     the answer is `rejected` if the receipt lacks PAYER
-    look-if-open    the function returns a get of PAYER, guarded by the existence of COUNTER; the answer is as above
+    look-if-open    the function reads PAYEE, and returns a get of PAYER with a guard that COUNTER exists; the answer is as above
 
 The id's home key is PAYER. If UUID is `-`, the client makes the id. The answer is one line, which may go on with a cause:
 

@@ -61,7 +61,7 @@ def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: s
             return transfer.put(counter, (reads.get(counter) or b"") + b"x")
         if verb == "open-or-look":
             return look(payer, counter, reads.get(counter))
-        if verb == "look-if-open":
+        if verb == "look-if-open" and reads.get(payee):
             return Transaction().if_exists(counter).get(payer)
         if verb != "pay-unread":
             compare(verb, reads.get(payer), reads.get(payee))

@@ -45,6 +45,7 @@ func run(client *tessera.Client, verb, payer, payee, counter, saved string) (tes
 				decided.Put(counter, []byte("x"))
 			}
 		case "look-if-open":
+			read(payee)
 			decided = tessera.NewTransaction().IfExists(counter).Get(payer)
 		case "pay-if-equal":
 			if read(payer) != read(payee) {

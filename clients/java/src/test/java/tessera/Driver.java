@@ -85,6 +85,7 @@ record Driver(Client client) {
             Transaction look = new Transaction().get(payer);
             return read.apply(counter).isEmpty() ? look.put(counter, "x") : look;
           } else if (verb.equals("look-if-open")) {
+            read.apply(payee);
             return new Transaction().ifExists(counter).get(payer);
           } else if (verb.equals("pay-unread") || read.apply(payer).equals(read.apply(payee))) {
             return transfer.apply(new Transaction()).append(counter, "x");

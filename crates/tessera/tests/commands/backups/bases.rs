@@ -1,23 +1,15 @@
 //! Bases that take longer than the archive stays up.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use tessera_client::Client;
 
 use super::*;
 
-/// The most bytes of whole parts that any one node has written.
+/// The bytes of all whole parts.
 fn stored(folder: &Path) -> u64 {
-    let mut by_writer = BTreeMap::<String, u64>::new();
-    for part in files_under(folder) {
-        let name = part.file_name().unwrap().to_str().unwrap();
-        if !name.contains('#') {
-            *by_writer.entry(name.split('-').nth(1).unwrap().into()).or_default() +=
-                part.metadata().unwrap().len();
-        }
-    }
-    by_writer.into_values().max().unwrap_or(0)
+    let whole = files_under(folder).into_iter().filter(|part| !part.to_str().unwrap().contains('#'));
+    whole.map(|part| part.metadata().unwrap().len()).sum()
 }
 
 #[test]
@@ -26,16 +18,21 @@ fn a_base_goes_on_with_the_part_whose_upload_has_failed() {
     const ROW_BYTES: u64 = 200_000;
     let (place, dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 1 -- --small"));
     dev.run("settings --autopilot paused --copy-rate 32MB").succeeds();
+    dev.run(&format!("backup start --to {}", place.url)).succeeds();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
     for row in 0..ROWS {
         let value = Vec::from_iter((0..ROW_BYTES).map(|_| fastrand::u8(..)));
         runtime.block_on(client.put(format!("row/{row:03}"), value)).unwrap();
     }
-    let mut start = Process::start(["backup", "start", "--to", &place.url, "--addr", &dev.address()]);
+    dev.run("backup now").succeeds();
+    let finished = || ["n1", "n2", "n3"].map(|name| dev.log(name).matches("wrote a base").count());
+    let (finished_before, mut order) = (finished(), dev.spawn(["backup", "now", "--base"]));
     let [bases, aside] = ["bases", "aside"].map(|name| place.path().join(name));
     let signal = |signal| ["n1", "n2", "n3"].into_iter().for_each(|node| dev.signal(node, signal));
-    eventually("a part is stored", || (stored(&bases) > 0).then_some(()));
+    eventually("a part is stored", || (stored(&bases) > ROW_BYTES).then_some(()));
+    // It would ask another holder once this one fails.
+    order.stop();
 
     signal(Signal::STOP);
     fs::rename(&bases, &aside).unwrap();
@@ -50,6 +47,6 @@ fn a_base_goes_on_with_the_part_whose_upload_has_failed() {
     fs::rename(&aside, &bases).unwrap();
     signal(Signal::CONT);
 
-    start.wait().succeeds();
-    assert!(stored(&bases) < ROWS * ROW_BYTES * 5 / 4, "{}", stored(&bases));
+    eventually("the base is whole", || (finished() != finished_before).then_some(()));
+    assert!((ROWS * ROW_BYTES..ROWS * ROW_BYTES * 5 / 4).contains(&stored(&bases)), "{}", stored(&bases));
 }

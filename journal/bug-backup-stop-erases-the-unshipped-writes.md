@@ -7,10 +7,15 @@ By the manual's steps for a restore, every command exited with 0, and 100 of 100
 **Cause.** The command waited twelve seconds, and then stopped the backup whatever had come of that. A node deletes its change log once the map
 names no archive. That was so before, but [an earlier fix](bug-the-restore-steps-lose-the-last-payments-of-a-cleanly-stopped-cluster.md) had just made the command the first step of a restore.
 
-**Fix.** It changes the map only after a node has found the last cut in the archive, and refuses after a minute. `--force` gives the writes up, as it does for `node remove`.
+**Fix.** It changes the map only after a node has found the last cut in the archive, and refuses after 30 s. `--force` gives the writes up, as it does for `node remove`.
 
-**Not changed.** `backup start` with another URL also ends the logs. It must work while the old archive is dead, and the new one gets all rows.
+**That was not enough.** The test of the tools then wrote `backup-stop-closes-an-archive-whose-backlog-is-not-shipped.py`. After a move, the new holder's base made the present restorable
+while the old holders were still shipping older writes, and the feed got 89 of 300 payments. So each node now reports the oldest time that it has yet to ship, and the command waits for all that answer.
+A node that is down cannot be asked.
 
-**Cost.** A script that stops a backup whose archive is dead now needs `--force`. The archive's indexes are read twice, before the stop and to close it.
+An independent, model-run test of the remaining leads showed the same loss for `backup start` with another URL, with `changing-the-archive-drops-the-old-ones-unshipped-writes.py`. It now waits and refuses alike.
 
-**Test.** `backups::losses::backup_stop_gives_up_no_unshipped_write_unless_it_is_forced`.
+**Cost.** A script that leaves a dead archive now needs `backup stop --force`. The archive's indexes are read twice, before the stop and to close it.
+
+**Test.** `backups::losses::backup_stop_gives_up_no_unshipped_write_unless_it_is_forced`, and for the other URL `backups::a_folder_that_never_answers_holds_up_neither_another_archive_nor_a_shutdown`.
+The backlog is tested by its script.

@@ -42,7 +42,7 @@ pub enum Command {
     },
     /// Write nothing more to the archive, which stays as it is
     ///
-    /// It first waits for a minute at most until the archive has all that was answered so far, and refuses if it has not.
+    /// It first waits for 30 seconds at most until the archive has all that was answered so far, and refuses if it has not.
     #[command(after_help = "Example:\n  tessera backup stop")]
     Stop {
         /// Stop after ten seconds even so. The nodes then delete the writes that they have not shipped

@@ -21,8 +21,8 @@ use crate::output::{note, some_of};
 
 /// Longer than a node waits for the archive.
 const PROBE_PATIENCE: Duration = Duration::from_secs(60);
-/// For so long, and two ticks, `stop` waits for the last writes to be archived.
-const STOP_PATIENCE: Duration = Duration::from_secs(60);
+/// For so long, and two ticks, a command that leaves an archive waits for its last writes.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
 const FORCED_STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common: &Common) -> Result<()> {
@@ -34,6 +34,13 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
     let wanted = Destination { url, tick };
     let archive = in_contract(&wanted);
     probe(&cluster, &archive, without).await?;
+    let earlier = present.as_ref().filter(|earlier| earlier.url != wanted.url);
+    if let Some(Destination { url, tick }) = earlier {
+        let shipped = tokio::time::timeout(STOP_PATIENCE + 2 * *tick, wait_until_shipped(&mut cluster)).await;
+        let advice = "try again later, or first give them up with `tessera backup stop --force`";
+        let refusal = format!("the backup goes on to {url}, which still lacks some writes; {advice}");
+        shipped.map_err(|_| Exit::Refused.because(refusal))??;
+    }
     if present.as_ref() != Some(&wanted) {
         cluster
             .change(Change::StartBackup(archive), |map| {
@@ -41,7 +48,7 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
             })
             .await?;
     }
-    if let Some(earlier) = present.filter(|earlier| earlier.url != wanted.url) {
+    if let Some(earlier) = earlier {
         note(format_args!("nothing more is written to {}", earlier.url));
     }
     note(format_args!("the nodes write to {}, and go on if this command is stopped", wanted.url));

@@ -83,7 +83,12 @@ pub async fn warn_of_unshipped_writes(cluster: &Cluster, name: &str) {
     };
     let leftovers = has_leftovers(cluster, name).await.then(|| format!("{name} has unshipped writes"));
     let reports = cluster.reports(|node| node == member.id).await;
-    if let Some(words) =
+    if reports.is_empty() {
+        note(format_args!(
+            "warning: {name} does not answer, and may have unshipped writes; keep its data folder until \
+             `tessera backup verify` finds no gap"
+        ));
+    } else if let Some(words) =
         ArchiveHealth::of(&cluster.map, reports.values()).as_ref().and_then(failures).or(leftovers)
     {
         note(format_args!(

@@ -281,6 +281,8 @@ fn a_folder_that_never_answers_holds_up_neither_another_archive_nor_a_shutdown()
     rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
     fs::rename(pipe, dead.path().join("ARCHIVE")).unwrap();
     eventually("the archive lags", || health(&dev)["lag_ms"].as_u64().filter(|&lag| lag > 3000));
+    dev.run(&format!("backup start --to {}", place.url)).fails(4, "still lacks some writes");
+    dev.run("backup stop --force").succeeds();
     let at = back_up(&dev, &bank, &format!("start --to {}", place.url));
     bank.close();
     assert_exports(&place, &bank, [at]);

@@ -24,11 +24,7 @@ Marks with exceptions were the first idea. They would repeat up to 65,536 ids in
 
 The log has a new kind of note, so this works only under version 9. An install waits for the rows that stuck adds go to. A replica that lacks a stuck attempt's body, has lost rows or has dropped them for room still ends its log at the last mark, and so does one that crashes between the install and the next write of its log. Another replica must then have those times.
 
-## What is open
-
-An independent, model-run test of this fix still got a gap, with `quick-restarts-beside-a-stuck-payment-still-leave-a-gap.py`. The second node goes down just after the first is back, before its floors have reached the start of the first's new log. The payment then ends while the third is down, so the third's copy has it, and its log ends where the payment began. The writes of about a second are in two logs, and neither can vouch for them.
-
-The third would have to learn the payment's timestamp, and its effect if that is an add. Its peers have forgotten both by then. So holders would have to remember a former exception until every straggler has had it, or backlogs would have to outlast a restart. Neither has been tried.
+Other orders of the same faults [still left a gap](bug-restarts-make-stragglers-break-their-logs.md).
 
 ## Test
 

@@ -1,7 +1,7 @@
 //! A ring of blocks in scratch files, from which peers that were away catch up.
 //!
 //! Whoever misses a block takes a fresh copy of the range, so nothing here is synced and no failure
-//! is an error: the block is simply gone. The files outlast the process, for a node that loses rows and so can give no copy.
+//! is an error: the block is simply gone. The files outlast the process, for when a copy will not do.
 //!
 //! ```text
 //! file    blocks with consecutive ids, and named after the first

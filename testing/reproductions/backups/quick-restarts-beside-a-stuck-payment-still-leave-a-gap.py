@@ -10,18 +10,26 @@ Cause: `Draft::of` (crates/protocol/src/replica/catch_up/intact.rs) keeps one ti
 that n3 has logged since that began counts for nothing. n2's log counts only up to its forgotten floor, which trails its writes,
 and so does not reach the start of n1's. A fix: let a straggler log the effects of its exceptions that come with a copy.
 
-CONTROL=1 has the same kills with no payment in doubt.
+CONTROL=1 has the same kills with no payment in doubt. NO_BACKLOG=1 also deletes the backlogs, as a power cut may, so that the
+nodes must take copies.
 """
 
 import base64
 import itertools
 import json
+import os
+import shutil
 import signal
 import time
 
 from small_cluster import CONTROL, Cluster, need, payment, play, puts, until
 
 NODES = ("n1", "n2", "n3")
+NO_BACKLOG = os.environ.get("NO_BACKLOG")
+
+
+def has_caught_up(cluster, node):
+    return cluster.count(node, "copy_installed") or cluster.count(node, "block_replayed")
 
 
 def story():
@@ -45,8 +53,10 @@ def story():
             written.add(key)
             time.sleep(0.02)
         cluster.kill(*others)
+        for node in NODES if NO_BACKLOG else ():
+            shutil.rmtree(next((cluster.folder / node).rglob("backlog")))
         cluster.start(*NODES)
-        copies.append(until(3, lambda absent=absent: cluster.count(absent, "copy_installed"), 0.02))
+        copies.append(until(3, lambda absent=absent: has_caught_up(cluster, absent), 0.02))
         time.sleep(0.1 if absent == "n1" else 3)
     end = cluster.must("backup", "now", timeout=90)["at"]
     verified = cluster.run("backup", "verify", "--from", cluster.archive)
@@ -60,7 +70,7 @@ def story():
         for it in json.loads(line).get("writes", ())
     }
     is_whole = verified.returncode == 0 and written <= fed
-    need(all(copies) or not is_whole, f"the nodes took {copies} copies")
+    need(all(copies) or not is_whole, f"not all nodes had to catch up: {copies}")
     return (
         is_whole,
         f"`backup verify` ends with {verified.returncode}, and the archive lacks {len(written - fed)} of {len(written)} confirmed writes",

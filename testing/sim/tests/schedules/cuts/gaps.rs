@@ -88,6 +88,26 @@ fn copy_to_all(cluster: &mut Script, write: impl Fn(&mut Script)) {
     assert_eq!(cluster.count(Event::CopyInstalled), before + 3);
 }
 
+/// `C4-restart-drops-the-backlog`. With copies, only the log of 2 would be whole for the time around the return of 3.
+#[test]
+fn stragglers_whose_fellows_have_restarted_log_what_they_missed() {
+    let mut cluster = one_range();
+    cluster.take_archive_away(OUTAGE);
+    cluster.kill(3);
+    for (killed, started) in [([1, 2], &[2, 3][..]), ([2, 3], &[1, 2, 3])] {
+        cluster.commit(7, &["k0"]);
+        cluster.run_for(FORGETTING * 2);
+        cluster.commit(7, &["k0"]);
+        killed.into_iter().for_each(|machine| cluster.kill(machine));
+        started.iter().for_each(|&machine| cluster.start(machine));
+        cluster.run_for(FORGETTING);
+    }
+    cluster.run_for(FORGETTING);
+    cluster.wipe(2);
+    cluster.start(2);
+    finish_without_a_gap(cluster);
+}
+
 /// `C4-copy-ends-at-the-tick`.
 #[test]
 fn copies_within_one_long_tick_leave_no_gap() {

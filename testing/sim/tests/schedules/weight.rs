@@ -445,7 +445,6 @@ fn flood_within_the_account(value_bytes: usize) -> Script {
 
 /// See `journal/bug-bounds-add-up.md`.
 #[test]
-#[should_panic(expected = "the records outgrew the account")]
 fn a_flood_of_small_shares_stays_within_a_few_times_the_account() {
     flood_within_the_account(800);
 }

@@ -1,7 +1,7 @@
-//! One account for the memory that large attempts pass through.
+//! One account for the memory that attempts pass through.
 //!
-//! Each use has a bound of its own, which is sized for a flood of small attempts, and together they come to gigabytes.
-//! Larger attempts can reach them all at once, so they go by the sum. Those of a payment's size are not refused for it.
+//! Each use has a bound of its own, and together they come to gigabytes. A flood can reach them all at once, so shares
+//! go by the sum. The larger a share is, the sooner it is refused, and those of a payment's size are the last.
 
 use std::hash::BuildHasher;
 
@@ -18,6 +18,8 @@ const SMALL_BYTES_MAX: usize = 1 << 10;
 const MEDIUM_BYTES_MAX: usize = 4 << 10;
 /// A request is also in a packet to each holder, and in another whenever that is late.
 const REQUEST_COPIES: usize = 8;
+/// The bytes of small shares that a replica takes in each period whatever the account says. They are about sixty payments.
+const SMALL_ALLOWANCE: usize = 32 << 10;
 
 impl Limits {
     /// What the requests that a node coordinates may take, if one of this size is to join them.
@@ -26,12 +28,12 @@ impl Limits {
         if bytes > MEDIUM_BYTES_MAX { large_room } else { self.request_bytes }
     }
 
-    /// How much the account may hold if this share is to join it. A flood of large shares leaves room for medium ones.
+    /// How much the account may hold if this share is to join it. A flood of one size leaves room for smaller shares.
     fn bulk_room(&self, share: &Share) -> usize {
         match share.bytes_per_rider() {
             _ if share.is_large() => self.bulk_bytes,
             bytes if bytes > SMALL_BYTES_MAX => self.bulk_bytes + self.bulk_bytes / 4,
-            _ => usize::MAX,
+            _ => self.bulk_bytes * 2,
         }
     }
 
@@ -51,14 +53,15 @@ impl Share {
     }
 }
 
-/// What a replica takes although its node's account is full. It may be full of small attempts, or of those that another
+/// What a replica takes although its node's account is full. It may be full of smaller attempts, or of those that another
 /// range keeps while it has no majority, and neither may keep the others out for good.
 #[derive(Default)]
 pub(crate) struct Reserve {
     period: u128,
     renewed_at: Instant,
-    /// Of the medium shares that were taken in this period.
+    /// Of the medium and the small shares that were taken in this period.
     medium_bytes: usize,
+    small_bytes: usize,
     draw: Draw,
     /// The winners that were taken while the node's records were full, until they are forgotten.
     pub winners: Vec<ShareId>,
@@ -74,14 +77,19 @@ impl Reserve {
         last_large: impl FnOnce() -> Option<ShareId>,
     ) -> bool {
         let room = context.limits.bulk_room(share);
-        if room == usize::MAX || bulk_bytes(context) <= room {
+        if bulk_bytes(context) <= room {
             return true;
+        }
+        // The draw is for those that a period has room for only one or a few of.
+        if share.bytes_per_rider() <= SMALL_BYTES_MAX {
+            self.renew(context, period(context, share.id));
+            return spend(&mut self.small_bytes, SMALL_ALLOWANCE, share);
         }
         let is_drawn = self.is_drawn(context, share);
         if share.is_large() {
             is_drawn || is_room_free(context, share, last_large())
         } else {
-            is_drawn || self.allow_medium(context, share)
+            is_drawn || spend(&mut self.medium_bytes, context.limits.medium_allowance(), share)
         }
     }
 
@@ -95,18 +103,20 @@ impl Reserve {
     fn renew(&mut self, context: &Context, period: u128) {
         let is_overdue = context.now() - self.renewed_at >= context.timing.large_share_period() * 2;
         if period > self.period || is_overdue {
-            (self.period, self.renewed_at, self.medium_bytes) = (period, context.now(), 0);
+            (self.period, self.renewed_at) = (period, context.now());
+            (self.medium_bytes, self.small_bytes) = (0, 0);
             self.draw.close();
         }
     }
+}
 
-    fn allow_medium(&mut self, context: &Context, share: &Share) -> bool {
-        let has_room = self.medium_bytes <= context.limits.medium_allowance();
-        if has_room {
-            self.medium_bytes += share.body.weight();
-        }
-        has_room
+/// Says whether anything was left of the allowance, and charges the share to it if so.
+fn spend(spent_bytes: &mut usize, allowance: usize, share: &Share) -> bool {
+    let has_room = *spent_bytes <= allowance;
+    if has_room {
+        *spent_bytes += share.body.weight();
     }
+    has_room
 }
 
 /// An attempt over several ranges needs room in all of them, and against steady streams of others it would hardly ever

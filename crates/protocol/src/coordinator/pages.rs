@@ -1,4 +1,4 @@
-//! Waiting for [room for the pages](crate::flow::admission::PageRoom) of scans over many ranges.
+//! Waiting for [room for the pages](crate::flow::admission::PageRoom) of scans.
 
 use std::time::Duration;
 
@@ -6,12 +6,12 @@ use super::Coordinator;
 use super::shares::Shares;
 use crate::CallId;
 use crate::context::Context;
-use crate::flow::admission::page_bytes_max;
+use crate::flow::admission::Pages;
 
 impl Coordinator {
     /// Says whether the attempt may begin. Otherwise its call has been refused, or begins again when it has its turn.
     pub(super) fn take_room_for_pages(&mut self, context: &mut Context, id: CallId, shares: &Shares) -> bool {
-        let has_room = self.pages.take(id, page_bytes_max(shares.shares.iter().map(|(_, share)| share)));
+        let has_room = self.pages.take(id, Pages::of(shares.shares.iter().map(|(_, share)| share)));
         if !has_room {
             let (call, now) = (&mut self.calls[id], context.now());
             // If a scan that has been widened were refused, the client's next call would begin narrow again.

@@ -100,3 +100,19 @@ fn replicas_refuse_the_scans_of_a_coordinator_that_has_yet_to_read_their_pages()
     let later = submit_writer(&mut cluster, 300, 1);
     assert!(cluster.await_reply(later).is_ok());
 }
+
+#[test]
+fn scans_of_few_ranges_are_under_way_only_as_far_as_their_recent_pages_fit() {
+    for (value_bytes, expected) in [(10, 30), (512 << 10, 5)] {
+        let mut cluster = with_ranges(2, Limits { request_bytes: 4500 << 10, ..Limits::default() });
+        let row = cluster.write(1, vec![], vec![Operation::Put(key(0), Value::new("x".repeat(value_bytes)))]);
+        assert!(cluster.await_reply(row).is_ok());
+        let first = submit_writer(&mut cluster, 0, 1);
+        assert!(cluster.await_reply(first).is_ok());
+        cluster.run_for(ms(2000));
+        (1..=3).for_each(|machine| cluster.slow_scans(machine, ms(50)));
+        (1..=30).for_each(|number| _ = submit_writer(&mut cluster, number, 1));
+        cluster.run_for(ms(30));
+        assert_eq!(cluster.open_scans(2), expected);
+    }
+}

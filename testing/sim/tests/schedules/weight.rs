@@ -446,7 +446,12 @@ fn flood_within_the_account(value_bytes: usize) -> Script {
 /// See `journal/bug-bounds-add-up.md`.
 #[test]
 fn a_flood_of_small_shares_stays_within_a_few_times_the_account() {
-    flood_within_the_account(800);
+    let mut cluster = flood_within_the_account(800);
+    (0..20).for_each(|_| cluster.commit(COORDINATOR, &["k1"]));
+    cluster.start(3);
+    cluster.run_for(ms(30_000));
+    cluster.commit(COORDINATOR, &["k0"]);
+    cluster.finish();
 }
 
 #[test]

@@ -1,6 +1,6 @@
 # Several kinds of large request together take over a gigabyte
 
-**This is fixed for requests that bring a range over 1 KiB, and still open for a flood of others.**
+**This is fixed for requests that bring a range over 1 KiB, and a flood of others is bounded, but can still take over a gigabyte under a long fence.**
 
 **How it shows.** Callers keep appending to values of 1 MB, putting such values and scanning over them
 (`testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py`). A flood of puts of 4,000 bytes did as much.
@@ -51,10 +51,15 @@ So in an outage, at the default fence, transfers of 10 legs or with such rows wo
 In the simulator, a full range took 20 to 22 medium shares in twenty periods, whether a coordinator's clock was 1.9 s off or two days ahead, or all clocks had jumped two days ahead and back.
 No test needs the replica's own clock to end a period.
 
-**What is still open.** Shares of up to 1 KiB are not refused by the account. With one node down and `--fence 30s`, a flood of puts of 800 bytes grew a node by over 1,024 MiB. With `--fence 10s` it was 659 MiB, on a busy machine.
-`a_flood_of_small_shares_stays_within_a_few_times_the_account` in `schedules/weight.rs` shows that their records outgrow the account, and is expected to fail.
-Such a flood looks like ordinary transfers, whose shares take about half a KiB. With one node down and the default fence, 30,800 transfers a second held 132 MiB of records, and grew a node by 340 MiB.
-A bound that kept a node under 1 GB would therefore refuse transfers in an outage at about three times that rate, so none was set.
+**Small shares.** For long the account refused no share of up to 1 KiB, since such a flood looks like ordinary transfers. With one node down and `--fence 30s`, a flood of puts of 800 bytes grew a node by over 1,024 MiB.
+Now those go by the account too, from twice its size on, which is 320 MiB. Each replica takes 32 KiB of them in each period whatever the account says.
+The account also follows the node's memory: it is a sixteenth of what lies beyond 512 MiB, between 32 and 160 MiB.
+On nodes that were told of 1 GiB, with one down and `--fence 30s`, a flood of puts of 50 bytes was refused from 64 MiB of records on, and the nodes peaked at 517 MiB.
+Twenty floods of other shapes, with all nodes up, peaked at 92 to 546 MiB. `a_flood_of_small_shares_stays_within_a_few_times_the_account` was expected to fail and now passes, and its mutant is `bulk-small`.
+With one node down and the default fence, 30,800 transfers a second held 132 MiB of records. So a node would begin to refuse transfers in an outage at roughly 75,000 a second, or 15,000 if it has 1 GiB. Those figures are extrapolated.
+
+**What is still open.** A tiny put counts as about 210 bytes, and a node grows by about seven times as much for each that it remembers. Where the rest lies was not found.
+So with ample memory, one node down and `--fence 30s`, a flood of puts of 50 bytes took 2.4 GiB before the account refused it.
 Nor is the sum proved for large requests: each range may keep four bodies, or twelve on a full node, whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
 
 **Tests.** `large_blocks_go_back_to_the_kernel…` in `tessera`, `small_rows_bring_on_a_drain_sooner…` in `store`, and `scanned_rows_count_as_loaded_ones_do` in `node`. In `schedules/weight.rs`, `large_shares_go_by_the_sum…`,

@@ -197,7 +197,7 @@ fn what_a_failed_export_leaves_is_not_imported() {
 #[test]
 fn an_export_whose_file_cannot_grow_past_the_end_of_a_line_is_refused() {
     let (place, copy) = (Place::new(), Place::new());
-    place.import(&[line("a", "1", 1), line("b", &"2".repeat(300_000), 1)].join("\n")).succeeds();
+    place.import(&[line("a", "1", 1), line("b", "2".repeat(300_000), 1)].join("\n")).succeeds();
     let (line_end, folder) = (place.run("export").succeeds().find('\n').unwrap(), place.0.path().display());
     for bytes in line_end - 2..line_end + 4 {
         let export = format!("{} export --from file://{folder}/archive", env!("CARGO_BIN_EXE_tessera"));

@@ -22,5 +22,4 @@ The tests are in `schedules/impossible.rs`, with the mutants `impossible-read` a
 
 **The rows of a copy** are in the store's own format, and [are now checked as they are staged](bug-copied-row-ends-its-taker.md).
 
-**What is left.** A chunk whose keys are out of order, or whose rows belong to another range, still ends its taker with an error. `rows_that_are_out_of_order_are_found` in `copy/chunk.rs` is expected to fail.
-Maps and deltas that decode are not checked either, and the fuzzer did not change them. A lie that is possible still passes: a timestamp just within the bound drags the cluster's time along, and a second decision halts its range.
+**What is left.** [Other impossible copies, and maps](bug-an-impossible-copy-or-map-ends-its-receiver.md), were dealt with later. A lie that is possible still passes: a timestamp just within the bound drags the cluster's time along, and a second decision halts its range.

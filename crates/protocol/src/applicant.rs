@@ -81,8 +81,8 @@ impl Applicant {
 
     pub fn receive(&mut self, Envelope(contents): Envelope) -> Option<Box<Member>> {
         match contents {
-            Contents::Invite(map) if self.is_current(&map) => return self.join(*map, vec![]),
-            Contents::InviteLate(map, hashes) if self.is_current(&map) => return self.join(*map, hashes),
+            Contents::Invite(map) if self.may_join(&map) => return self.join(*map, vec![]),
+            Contents::InviteLate(map, hashes) if self.may_join(&map) => return self.join(*map, hashes),
             Contents::Packet(packet) => self.contact = Some(packet.reply_to),
             Contents::Offer(vacancy) if vacancy != self.vacancy => {
                 (self.vacancy, self.apply_at) = (vacancy, self.now.monotonic);
@@ -96,8 +96,8 @@ impl Applicant {
         None
     }
 
-    fn is_current(&self, map: &Map) -> bool {
-        map.vacancy(&self.config.profile.name).removals >= self.removals
+    fn may_join(&self, map: &Map) -> bool {
+        map.vacancy(&self.config.profile.name).removals >= self.removals && map.is_possible()
     }
 
     pub fn found(&mut self, map: Map) -> Option<Box<Member>> {

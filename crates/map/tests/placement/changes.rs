@@ -8,7 +8,7 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Span};
 
 use crate::cluster::{Cluster, candidate, key, progress};
 
-fn random_change(map: &Map, rng: &mut Rng) -> Change {
+pub fn random_change(map: &Map, rng: &mut Rng) -> Change {
     let range = rng.choice(Vec::from_iter(map.ranges())).unwrap();
     let id = if rng.u8(..10) == 0 { RangeId(rng.u64(..40)) } else { range.id };
     let node = NodeId(rng.u32(..=map.last_node().0 + 1));
@@ -104,7 +104,7 @@ fn check_succession(before: &Map, after: &Map) {
     }
 }
 
-fn check_indexes(map: &Map) {
+pub fn check_indexes(map: &Map) {
     for range in map.ranges() {
         assert_eq!(map.range(range.id), Some(range));
         assert!(range.generations().all(|open| map.generation(open.id) == Some((range, open))));
@@ -135,7 +135,8 @@ fn any_changes_leave_a_sound_map() {
             assert_eq!(map.draft(made.clone()).0, delta, "a refused change left a trace: {changes:?}");
             let Some(delta) = delta else { continue };
             let delta = postcard::from_bytes(&postcard::to_stdvec(&delta).unwrap()).unwrap();
-            let next = map.advance(&delta).unwrap();
+            let next = map.advance_if_possible(&delta).unwrap();
+            assert!(next.is_possible());
             assert!(next.advance(&delta).is_none());
             check_generations(&next);
             check_succession(&map, &next);

@@ -55,7 +55,7 @@ impl Cluster {
     pub fn offer(&mut self, changes: &[Change]) -> bool {
         let (delta, results) = self.map.draft(changes);
         if let Some(delta) = delta {
-            self.map = self.map.advance(&delta).unwrap();
+            self.map = self.map.advance_if_possible(&delta).unwrap();
         }
         results.iter().all(Result::is_ok)
     }

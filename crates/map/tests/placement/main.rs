@@ -5,6 +5,7 @@ mod autopilot;
 mod changes;
 mod cluster;
 mod founding;
+mod impossible;
 mod load;
 mod needed_disks;
 mod random;

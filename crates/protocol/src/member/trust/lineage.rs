@@ -242,8 +242,7 @@ impl Member {
     /// A forged map may have the hash of a true one, but the delta with the next removal secret does not apply to it.
     pub(in crate::member) fn note_dead_end(&mut self, packet: &Packet, offered: &[Arc<Delta>]) {
         let map = &self.context.map;
-        let is_stray =
-            |delta: &Arc<Delta>| delta.epoch() == map.epoch().next() && map.advance(delta).is_none();
+        let is_stray = |delta: &Arc<Delta>| delta.epoch() == map.epoch().next() && !map.is_followed_by(delta);
         self.lineage.is_dead_end |= offered.iter().any(is_stray)
             && self.lineage.weigh_removal_secrets(&packet.removal_secrets).is_gt();
     }

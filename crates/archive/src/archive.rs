@@ -158,7 +158,8 @@ impl Archive {
         self.period() / PERIOD_TICKS
     }
 
-    /// The period that has this time. All slices of an object lie in one, so readers need to know only one at a time.
+    /// The period that has this time. All slices of an object lie in one, unless it is [idle](crate::idle), so readers
+    /// need to know only one at a time.
     pub fn period_of(&self, time: Timestamp) -> Range<Timestamp> {
         let nanos = self.period_nanos.load(Relaxed);
         let start = time.0 - time.0 % nanos;
@@ -278,7 +279,11 @@ impl Archive {
             Contents::Slices(slices) => {
                 let last = slices.iter().map(|(slice, _)| slice.region.times.clone()).max_by_key(|it| it.end);
                 let last = last.unwrap_or_default();
-                (name::period(self.period_of(last.start).start), last.end)
+                let period = self.period_of(last.start);
+                let is_within =
+                    |times: &Range<Timestamp>| period.start <= times.start && times.end <= period.end;
+                let is_idle = !slices.iter().all(|(slice, _)| is_within(&slice.region.times));
+                (if is_idle { name::IDLE.into() } else { name::period(period.start) }, last.end)
             }
         };
         name::object(&folder, to, head.origin.writer, encoded)

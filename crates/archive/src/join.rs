@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use crate::bucket::Listed;
 use crate::format::head::{Slice, Stored};
+use crate::format::name;
 use crate::read::section::ahead;
 use crate::{Archive, Result, Sealed};
 
@@ -41,7 +42,8 @@ impl Joiner {
         let is_due = self.small.last().is_some_and(|last| folder(last) != folder(&object))
             || self.small.iter().map(|small| small.bytes).sum::<u64>() + SMALL_BYTES > JOINED_BYTES_MAX;
         let due = if is_due { std::mem::take(&mut self.small) } else { Vec::new() };
-        self.small.extend(Some(object).filter(|object| object.bytes < SMALL_BYTES));
+        let is_small = object.bytes < SMALL_BYTES && !object.name.starts_with(name::IDLE);
+        self.small.extend(is_small.then_some(object));
         let repeated = archive.join(due)?;
         self.repeated.extend((!repeated.is_empty()).then(|| (Instant::now(), repeated)));
         while let Some((_, names)) = self.repeated.pop_front_if(|it| it.0.elapsed() >= archive.period()) {

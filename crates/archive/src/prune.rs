@@ -112,6 +112,9 @@ impl Archive {
             let owed = self.notes(NoteKind::Owed)?;
             self.delete_notes(&owed[..owed.partition_point(|note| note.number < before.0)])?;
         }
+        let idle = self.idle_objects(Timestamp(0), &mut Err)?;
+        let unneeded = by_object(&idle).filter(|all| !all.iter().any(|slice| needed.touches(&slice.region)));
+        self.delete(unneeded.map(|slices| &*slices[0].object), &mut pruned)?;
         for period in self.progress().count("pruning period", self.periods(Timestamp(0)..before)?) {
             noted = noted.or_else(|_| note());
             let slices = self.slices(self.list_slices(period.start)?, &mut Err)?;

@@ -15,6 +15,7 @@ use crate::error::require;
 use crate::format::block::{self, Digest, Encoder, WriteView};
 use crate::format::head::{Block, Contents, Head, Part, Section, Slice};
 use crate::read::section::SectionReader;
+use crate::read::windows::ALWAYS;
 use crate::{Archive, Error, Origin, Region, Result, Write, cells_of, format};
 
 /// The sections of an object.
@@ -119,6 +120,7 @@ impl Sealed {
 pub struct SliceWriter {
     body: Body,
     slices: Vec<(Slice, Section)>,
+    /// The times in which its slices must lie.
     period: Option<Range<Timestamp>>,
     period_length: Duration,
 }
@@ -148,6 +150,7 @@ impl SliceWriter {
             require(fits, "an object's slices must each cover some of the clients' keys, within one period")?;
             let (mut digest, mut last) = (Digest::default(), None::<WriteView>);
             for write in writes {
+                require(*period != ALWAYS, "an idle object must have no write")?;
                 let is_inside =
                     region.span.contains(write.cell.key()) && region.times.contains(&write.version.at);
                 require(is_inside, "a write must lie in its slice")?;
@@ -252,6 +255,11 @@ impl Archive {
             period: None,
             period_length: self.period(),
         }
+    }
+
+    /// The same for slices without a write, which may cross the ends of periods. Builds before cluster version 9 see a gap there.
+    pub fn idle_writer(&self, origin: Origin) -> SliceWriter {
+        SliceWriter { period: Some(ALWAYS), ..self.slice_writer(origin) }
     }
 
     /// Begins a part at a cell. Its rows must have every write below `from`.

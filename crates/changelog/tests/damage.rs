@@ -91,6 +91,27 @@ fn files_with_wrong_bits_or_missing_ends_give_true_slices_and_the_log_goes_on() 
 }
 
 #[test]
+fn many_periods_without_a_write_are_one_slice_unless_the_shipper_ends_it() {
+    let (log, period) = (Changelog::open(MemoryFiles::default(), BUDGET).unwrap(), Duration::from_nanos(16));
+    [1..10, 1_000_000..1_000_003].into_iter().for_each(|batches| append_and_write(&log, batches));
+    let (archived, left_to_others) = (Regions::default(), Regions::default());
+    let mut order = Order { archive: Epoch(1), tick: period / 4, archived, left_to_others, bytes: 1 << 20 };
+    let mut ship = |may_be_idle: bool| {
+        let mut shipment = log.slices(&order, period, |_, _| Ok::<_, ()>(vec![])).unwrap();
+        if !may_be_idle {
+            shipment.end_with_period(period);
+        }
+        let [slice] = &shipment.slices[..] else { panic!("{shipment:?}") };
+        order.archived.add(&slice.region);
+        (slice.region.times.end.0, slice.writes.iter().len(), shipment.is_idle(period), shipment.has_more)
+    };
+    assert_eq!(ship(true), (16, 8, false, true));
+    assert_eq!(ship(false), (32, 0, false, true));
+    assert_eq!(ship(true), (1_000_000, 0, true, true));
+    assert_eq!(ship(true), (1_000_003, 3, false, false));
+}
+
+#[test]
 fn the_log_of_another_journal_is_dropped() {
     let files = MemoryFiles::default();
     append_and_write(&Changelog::open(files.clone(), BUDGET).unwrap(), 1..10);

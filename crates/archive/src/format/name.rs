@@ -5,6 +5,7 @@ use tessera_model::{NodeId, Timestamp};
 pub use xxhash_rust::xxh3::xxh3_128 as hash;
 
 pub const SLICES: &str = "slices";
+pub const IDLE: &str = "slices/idle";
 pub const BASES: &str = "bases";
 
 pub struct Parsed {

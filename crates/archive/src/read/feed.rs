@@ -21,6 +21,9 @@ use crate::{Archive, Error, Gap, GapKind, Region, Result, cells_of};
 /// What the slices that are merged fetch at once, between them.
 const FETCH_BYTES: u64 = 8 << 20;
 
+/// A feed that waits looks for [idle](crate::idle) objects only once in so many polls, since each look is a request.
+const POLLS_PER_IDLE_LOOK: u32 = 16;
+
 /// A place in one cluster's feed: just after a version. Its text sorts as it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor {
@@ -107,6 +110,10 @@ pub struct Feed {
     cursor: Cursor,
     /// The slices of the cursor's period that were seen, and end after it.
     slices: Vec<Arc<Stored<Slice>>>,
+    /// The idle ones that were seen at the last look for them.
+    idle: Vec<Arc<Stored<Slice>>>,
+    /// How often it has waited at the cursor.
+    waits: u32,
     /// Of all that were seen. It remembers the marks just before the cursor.
     coverage: Coverage,
     stretch: Option<Stretch>,
@@ -177,10 +184,14 @@ impl Archive {
         require(options.part < options.parts, "a feed's part must be below the number of parts")?;
         self.check_cluster(after.cluster, || format!("the cursor {after}"))?;
         self.check_kept(after.next_time())?;
-        let (archive, (slices, coverage, stretch, stall, excused)) = (self.clone(), Default::default());
-        let mut feed = Feed { archive, options, cursor: after, slices, coverage, stretch, stall, excused };
+        let (archive, (slices, idle, waits, coverage, stretch, stall, excused)) =
+            (self.clone(), Default::default());
+        let mut feed =
+            Feed { archive, options, cursor: after, slices, idle, waits, coverage, stretch, stall, excused };
         // A range may have been resumed exactly at the cursor.
-        feed.look(Timestamp(after.next_time().0.saturating_sub(1)))?;
+        let before = Timestamp(after.next_time().0.saturating_sub(1));
+        feed.look(before)?;
+        feed.look_for_idle(before)?;
         Ok(feed)
     }
 
@@ -216,8 +227,9 @@ impl Feed {
     /// Never waits for the archive to grow. After an error it can be called again, and skips and repeats nothing.
     pub fn poll(&mut self) -> Result<Event> {
         self.advance().inspect_err(|_| {
-            self.stretch = None;
+            (self.stretch, self.waits) = (None, 0);
             self.slices.clear();
+            self.idle.clear();
         })
     }
 
@@ -231,7 +243,7 @@ impl Feed {
             };
             let Some(transaction) = stretch.next(self.cursor.cluster)? else {
                 let end = stretch.end;
-                (self.cursor, self.stretch) = (Cursor::since(self.cursor.cluster, end), None);
+                (self.cursor, self.stretch, self.waits) = (Cursor::since(self.cursor.cluster, end), None, 0);
                 return Ok(Event::Resolved(end, self.cursor));
             };
             if transaction.cursor > self.cursor {
@@ -258,6 +270,16 @@ impl Feed {
         Ok(())
     }
 
+    /// Reads the heads of the idle objects that end after this time.
+    fn look_for_idle(&mut self, time: Timestamp) -> Result<()> {
+        self.idle = self.archive.idle_objects(time, &mut Err)?;
+        for slice in &self.idle {
+            self.coverage
+                .add(&slice.region.intersect(&Region::all_keys(time..Timestamp::MAX)), slice.resumed);
+        }
+        Ok(())
+    }
+
     /// Returns what it waits for, if it cannot begin.
     fn begin_stretch(&mut self) -> Result<Option<Gap>> {
         let start = self.cursor.next_time();
@@ -271,7 +293,8 @@ impl Feed {
             }
         }
         let future = Region::all_keys(start..Timestamp::MAX);
-        self.slices.iter().for_each(|slice| coverage.add(&slice.region.intersect(&future), slice.resumed));
+        let slices = [&self.slices[..], &self.idle].concat();
+        slices.iter().for_each(|slice| coverage.add(&slice.region.intersect(&future), slice.resumed));
         self.coverage = coverage;
 
         let is_excused = start < self.excused;
@@ -289,7 +312,7 @@ impl Feed {
             }
             Some(gap) => return self.wait_at(gap),
         };
-        let pieces = self.archive.tile(&self.slices, &Region::all_keys(start..end))?;
+        let pieces = self.archive.tile(&slices, &Region::all_keys(start..end))?;
         let abreast = pieces.partition_point(|piece| piece.region.times.start == start).max(8);
         let (archive, pace) = (self.archive.clone(), Pace(FETCH_BYTES / abreast.min(128) as u64, 1));
         let readers = pieces.into_iter().map(move |piece| {
@@ -304,13 +327,20 @@ impl Feed {
         Ok(None)
     }
 
-    /// Returns `None` if the gap is an acknowledged one, which then holds the feed no longer.
+    /// Returns `None` if the gap holds the feed no longer, since it is acknowledged or an idle slice fills it.
     fn wait_at(&mut self, mut gap: Gap) -> Result<Option<Gap>> {
         let at = gap.region.times.start;
         self.archive.check_kept(at)?;
         self.stall.take_if(|stall| stall.at != at);
         let stall = self.stall.get_or_insert_with(|| Stall::new(at));
-        match stall.search(&self.archive, self.options.patience)? {
+        let sequel = stall.search(&self.archive, self.options.patience)?;
+        if self.waits.is_multiple_of(POLLS_PER_IDLE_LOOK) || sequel.is_some() {
+            self.look_for_idle(at)?;
+        }
+        self.waits = self.waits.wrapping_add(1);
+        let fills = |it: &Region| it.times.contains(&at) && it.span.contains(&gap.region.span.start);
+        match sequel {
+            _ if self.idle.iter().any(|slice| fills(&slice.region)) => Ok(None),
             Some(Sequel { at: end, .. }) if end <= self.options.acknowledged => {
                 self.excused = end;
                 Ok(None)

@@ -48,14 +48,14 @@ impl Archive {
             region.is_empty() || coverage.gap(&region, basis.part.resumed).is_none()
         };
         let end = bases.iter().map(|basis| basis.at).max().unwrap_or_default();
-        for period in self.periods(Timestamp(0)..end)?.into_iter().rev() {
+        for stage in self.stages(Timestamp(0)..end, on_problem)?.into_iter().rev() {
             let mut needed = Coverage::default();
             bases.iter().for_each(|basis| needed.add(&basis.region(), Timestamp(0)));
-            if needed.touches(&Region::all_keys(period.clone())) {
-                let slices = self.slices(self.list_slices(period.start)?, on_problem)?;
+            if needed.touches(&Region::all_keys(stage.times.clone())) {
+                let slices = self.slices_in(&stage, Timestamp(0), on_problem)?;
                 let slices = slices.iter().filter(|slice| needed.touches(&slice.region));
                 slices.for_each(|slice| coverage.add(&slice.region, slice.resumed));
-                bases.retain(|basis| is_covered(basis, &coverage, period.start));
+                bases.retain(|basis| is_covered(basis, &coverage, stage.times.start));
             }
         }
         bases.retain(|basis| is_covered(basis, &coverage, Timestamp(0)));

@@ -49,12 +49,12 @@ impl Archive {
             times: a.times.start.min(b.times.start)..a.times.end.max(b.times.end),
         });
         let Some(hull) = hull.filter(|hull| !hull.is_empty()) else { return Ok(()) };
-        for period in self.progress().count("reading period", self.periods(hull.times.clone())?) {
-            let mut slices = self.slices(self.list_slices(period.start.max(hull.times.start))?, &mut Err)?;
+        for stage in self.progress().count("reading period", self.stages(hull.times.clone(), &mut Err)?) {
+            let mut slices = self.slices_in(&stage, hull.times.start, &mut Err)?;
             slices.retain(|slice| needed.touches(&slice.region));
             let pieces = self.tile(&slices, &hull)?;
             pieces.iter().for_each(|piece| coverage.add(&piece.region, piece.slice.resumed));
-            check_covered(bases, &coverage, period.end)?;
+            check_covered(bases, &coverage, stage.times.end)?;
             take(pieces)?;
         }
         check_covered(bases, &coverage, Timestamp::MAX)

@@ -3,11 +3,11 @@
 //! Nothing in the archive says that writes are lost. But a node ships its oldest slices first, and keeps a note there while it is
 //! behind. So slices that nobody owes, and that are still missing a while after later ones have come, will not come by themselves.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tessera_model::Timestamp;
 
+use crate::idle::Stage;
 use crate::region::Coverage;
 use crate::{Archive, Note, NoteKind, Region, Result};
 
@@ -73,20 +73,20 @@ impl Archive {
     /// The first time after this one that the slices of all keys cover, if they also cover one in the last two periods.
     /// Else a range may be stuck, and the search would read all that the others have shipped since.
     fn sequel(&self, after: Timestamp) -> Result<Option<Timestamp>> {
-        let periods = self.periods(after..Timestamp::MAX)?;
-        let first_in = |periods: &[Range<Timestamp>]| -> Result<_> {
-            for period in periods {
-                let (from, mut coverage) = (period.start.max(after), Coverage::default());
-                for slice in self.slices(self.list_slices(from)?, &mut Err)? {
+        let stages = self.stages(after..Timestamp::MAX, &mut Err)?;
+        let first_in = |stages: &[Stage]| -> Result<_> {
+            for stage in stages {
+                let (from, mut coverage) = (stage.times.start.max(after), Coverage::default());
+                for slice in self.slices_in(stage, from, &mut Err)? {
                     coverage.add(&slice.region, Timestamp(0));
                 }
-                if let Some(time) = coverage.first_whole(&Region::all_keys(from..period.end)) {
+                if let Some(time) = coverage.first_whole(&Region::all_keys(from..stage.times.end)) {
                     return Ok(Some(time));
                 }
             }
             Ok(None)
         };
-        let (earlier, last) = periods.split_at(periods.len().saturating_sub(2));
+        let (earlier, last) = stages.split_at(stages.len().saturating_sub(2));
         let Some(late) = first_in(last)? else { return Ok(None) };
         Ok(Some(first_in(earlier)?.unwrap_or(late)).filter(|&time| time > after))
     }

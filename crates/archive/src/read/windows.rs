@@ -9,10 +9,11 @@ use tessera_model::{Span, Timestamp};
 
 use crate::error::{OnProblem, despite_deletions};
 use crate::format::head::{Part, Slice, Stored};
+use crate::idle::Stage;
 use crate::region::{Coverage, divide, keys_of, span_of};
 use crate::{Archive, Error, Gap, GapKind, Region, Result, cells_of};
 
-const ALWAYS: std::ops::Range<Timestamp> = Timestamp(0)..Timestamp::MAX;
+pub(crate) const ALWAYS: std::ops::Range<Timestamp> = Timestamp(0)..Timestamp::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Windows {
@@ -77,20 +78,24 @@ impl Archive {
         mut sift: impl FnMut(Timestamp, &mut Vec<Arc<Stored<Slice>>>, OnProblem) -> Result<()>,
     ) -> Result<Coverage> {
         let mut coverage = Coverage::default();
-        for period in self.progress().count("checking period", self.periods(since..Timestamp::MAX)?) {
-            let mut survey = |on_problem: OnProblem| {
-                let mut slices = self.slices(self.list_slices(period.start)?, on_problem)?;
-                sift(period.start, &mut slices, on_problem)?;
-                let pieces = self.tile(&slices, &Region::all_keys(period.clone()));
+        let stages = self.stages(since..Timestamp::MAX, on_problem)?;
+        for mut stage in self.progress().count("checking period", stages) {
+            let mut survey = |stage: &Stage, on_problem: OnProblem| {
+                let mut slices = self.slices_in(stage, Timestamp(0), on_problem)?;
+                sift(stage.times.start, &mut slices, on_problem)?;
+                let pieces = self.tile(&slices, &Region::all_keys(stage.times.clone()));
                 pieces.or_else(|error| on_problem(error).map(|()| Vec::new()))
             };
             let unless_missing = &mut |error| match error {
                 Error::Missing { .. } => Err(error),
                 problem => on_problem(problem),
             };
-            let pieces = match despite_deletions(|| survey(unless_missing)) {
-                // It is still listed.
-                Err(Error::Missing { .. }) => survey(on_problem)?,
+            let pieces = match despite_deletions(|| survey(&stage, unless_missing)) {
+                // It is still listed, or is an idle one that has been pruned.
+                Err(Error::Missing { .. }) => {
+                    stage.idle = self.idle_slices(&stage.times, on_problem)?;
+                    survey(&stage, on_problem)?
+                }
                 pieces => pieces?,
             };
             pieces.iter().for_each(|piece| coverage.add(&piece.region, piece.slice.resumed));

@@ -6,6 +6,7 @@ mod format;
 mod gaps;
 mod gateways;
 mod histories;
+mod idle;
 mod live;
 mod model;
 mod proxy;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
 use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, WriteView};
+use tessera_map::ClusterVersion;
 use tessera_model::{Span, Timestamp};
 use tessera_protocol::backup::{Ending, Order, Region};
 use tessera_store::{Changelog, Parked, Shipment};
@@ -66,9 +67,13 @@ impl<'a> Shipper<'a> {
         let (link, archive) = (self.link, self.open());
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
         // Even without an archive, since this also trims what other holders have shipped.
-        let Some(shipment) = read_slices(link, archive.as_ref().ok().copied(), order, period)? else {
+        let Some(mut shipment) = read_slices(link, archive.as_ref().ok().copied(), order, period)? else {
             return archive.map(|_| (vec![], Ending::Failed));
         };
+        if link.map().version() < ClusterVersion::V9 {
+            shipment.end_with_period(period);
+        }
+        let is_idle = shipment.is_idle(period);
         let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
         let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
         shipment.failure.map_or(Ok(()), |error| Err(ShippingError::Log(error)))?;
@@ -82,7 +87,8 @@ impl<'a> Shipper<'a> {
         }
         self.settings.check(archive, &link.map())?;
 
-        let mut object = archive.slice_writer(link.origin());
+        let origin = link.origin();
+        let mut object = if is_idle { archive.idle_writer(origin) } else { archive.slice_writer(origin) };
         for slice in &shipment.slices {
             let Region { span, times } = slice.region.clone();
             let writes = slice.writes.iter().map(|(version, cell, value)| WriteView { version, cell, value });

@@ -15,5 +15,5 @@ One right clock in the quorum is enough. Also, samples lapse when the wall clock
 
 **Tests.** `a_resumed_machine_declines_a_late_capture_even_if_its_wall_clock_stood_still` and `a_resumed_machine_stamps_by_the_present` in `schedules/deadlines.rs`, and seeds with `--with suspension`. Every simulated run now checks its commits against the true time.
 
-**What is left.** A request with a deadline and no key asks no replica, so a machine on which both clocks stood still can call it met. It writes nothing.
-A replica that has lost its latest votes must cast again those that it may have cast (R14), and cannot know that it had refused one. So a slow clock, together with a power cut at the replica that refused, could still let a late attempt commit.
+**Two holes in the first fix** were found by a second reading. A request with a deadline and no key asked no replica, so a machine on which both clocks had stood still called it met. It now goes to the first range, which must be up for it.
+The other hole was [a replica that restarts](bug-a-restarting-replica-follows-a-slow-clocks-vote.md). The test of the first is `a_deadline_without_a_key_is_not_left_to_a_machine_that_stood_still`.

@@ -15,7 +15,7 @@ An expiry also needs a reading that another zone has really sent, at most 5 s be
 
 **Tests.** `a_jump_of_one_machines_clock_source_moves_neither_the_horizon_nor_a_timestamp` and `a_jump_of_every_clock_source_expires_nothing` in `schedules/clocks.rs`, and seeds with `--with clock-source-jump`.
 
-**What is left.** A jump that ends before the node's next timer, or is shorter than a second, is not noticed. Nor is a clock source that runs fast while its node is cut off. Either can put that node's timestamps ahead.
+**What is left.** A jump that ends before the node's next timer, or is shorter than a second, is not noticed, and can put that node's timestamps ahead. [A clock source that runs fast](bug-one-clock-source-that-runs-fast-ends-every-hold-early.md) was dealt with later.
 
 ## A horizon that is already ahead has no way back
 

@@ -23,17 +23,19 @@ pub enum Unit {
 impl Unit {
     /// Two hosts are enough, since the lower of two votes wins and so neither can drag the time ahead.
     pub fn of(map: &Map) -> Self {
-        let has = |count: usize, unit: Self| {
-            let mut domains = BTreeSet::new();
-            map.members().any(|member| domains.insert(unit.domain(&member.profile)) && domains.len() == count)
-        };
-        if has(3, Self::Zone) {
+        if Self::Zone.occurs(3, map) {
             Self::Zone
-        } else if has(2, Self::Host) {
+        } else if Self::Host.occurs(2, map) {
             Self::Host
         } else {
             Self::Node
         }
+    }
+
+    /// Whether the members make up at least so many domains of this kind.
+    pub fn occurs(self, count: usize, map: &Map) -> bool {
+        let mut domains = BTreeSet::new();
+        map.members().any(|member| domains.insert(self.domain(&member.profile)) && domains.len() == count)
     }
 
     pub fn domain(self, Profile { name, zone, peer_address, .. }: &Profile) -> Domain {

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tessera_model::{Action, Timestamp};
+use tessera_model::Timestamp;
 
 use crate::Body;
 use crate::clock::Clock;
@@ -30,12 +30,9 @@ pub(crate) enum Objection {
 pub(crate) fn objection(clock: &Clock, body: &Body, stamp: Timestamp) -> Option<Objection> {
     let (time, wall) = (clock.time(), clock.wall());
     let has_passed = |now: Timestamp| {
-        let is_missed = |guard| {
-            matches!(guard, Action::Before(_))
-                && evaluate::holds(guard, None, stamp)
-                && !evaluate::holds(guard, None, now - GRACE)
-        };
-        stamp < now - GRACE && body.guards().any(|step| is_missed(step.action))
+        let is_missed =
+            |guard| evaluate::holds(guard, None, stamp) && !evaluate::holds(guard, None, now - GRACE);
+        stamp < now - GRACE && body.deadlines().any(|step| is_missed(step.action))
     };
     if has_passed(time) {
         Some(Objection::Passed(time))

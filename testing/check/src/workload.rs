@@ -168,7 +168,7 @@ impl Workload {
 
     /// A few requests, to be sent at once to different nodes. `now` dates their ids.
     pub fn next(&mut self, now: Timestamp) -> Vec<Request> {
-        let mut requests = self.next_for_groups(now);
+        let mut requests = self.next_for_groups(now, None);
         for transaction in self.balances.burst(self.mix.quiet_percent) {
             self.written += 1;
             requests
@@ -177,7 +177,8 @@ impl Workload {
         requests
     }
 
-    fn next_for_groups(&mut self, now: Timestamp) -> Vec<Request> {
+    /// The same without quiet adds. A new transaction among them also gets this `deadline`.
+    pub fn next_for_groups(&mut self, now: Timestamp, deadline: Option<Guard>) -> Vec<Request> {
         let mut lot = self.rng.u32(..self.mix.weights.iter().sum::<u32>());
         let drawn =
             |&shape: &Shape| lot.checked_sub(self.mix.weights[shape as usize]).map(|l| lot = l).is_none();
@@ -189,6 +190,7 @@ impl Workload {
         if self.mix.deadlines && self.written % 8 == 3 {
             transaction.guards.push(Self::deadline(self.written / 8, now));
         }
+        transaction.guards.extend(deadline);
         let is_try = transaction.guards.iter().any(Guard::is_premise);
         let open = self.recent_stale.pop_back_if(|_| is_try);
         let Some(id) = open.or_else(|| self.id_for(&transaction, now)) else {

@@ -69,7 +69,7 @@ impl Ticks {
 
 /// Attempts that began before this have nearly all had their votes.
 fn ripe_time(context: &Context) -> Option<Timestamp> {
-    Some(context.clock.common_time()? - context.timing.fence)
+    Some(context.clock.common_time().filter(|_| !context.clock.is_adrift())? - context.timing.fence)
 }
 
 /// Only times that have passed are observed and passed on, and none is rounded up, so this drags no time ahead.

@@ -19,14 +19,14 @@ pub(super) struct TimeCheck {
 impl Member {
     /// Whether the gathered requests must wait. If so, a packet or a timer will bring another turn.
     pub(super) fn awaits_the_time(&mut self) -> bool {
-        let Some(lapsed_at) = self.context.clock.lapsed_at().filter(|_| self.coordinator.has_gathered())
+        let Some(since) = self.context.clock.doubted_since().filter(|_| self.coordinator.has_gathered())
         else {
             return false;
         };
         let check = self.time_check.take();
         if !self.context.clock.is_undisputed() {
             // The node may have stood still again while it waited.
-            let check = check.filter(|check| check.asked_at >= lapsed_at);
+            let check = check.filter(|check| check.asked_at >= since);
             let check = check.unwrap_or_else(|| self.ask_for_the_time());
             if !self.is_over(&check) {
                 self.time_check = Some(check);
@@ -41,7 +41,9 @@ impl Member {
     fn ask_for_the_time(&mut self) -> TimeCheck {
         let (peers, context) = (self.gossip_peers(), &mut self.context);
         peers.iter().for_each(|&peer| context.probe(peer));
-        context.agenda.wake(context.now() + context.timing.time_check_patience(), Timer::Riders);
+        for wait in [context.timing.far_round_trip(), context.timing.time_check_patience()] {
+            context.agenda.wake(context.now() + wait, Timer::Riders);
+        }
         TimeCheck { peers, turn: context.turn(), asked_at: context.now() }
     }
 
@@ -56,8 +58,13 @@ impl Member {
     fn is_over(&self, check: &TimeCheck) -> bool {
         let context = &self.context;
         let has_echoed = |peer| context.node.links.liveness(peer).is_some_and(|it| it.has_echoed(check.turn));
-        context.now() - check.asked_at >= context.timing.time_check_patience()
-            || context.clock.believed().is_some()
-                && check.peers.iter().all(|&peer| has_echoed(peer) || context.is_down(peer))
+        let waited = context.now() - check.asked_at;
+        // One that is only adrift asks for every request, in case its links have just come back, and so waits less.
+        let may_go_on = match context.clock.lapsed_at() {
+            Some(_) => context.clock.believed().is_some(),
+            None => waited >= context.timing.far_round_trip(),
+        };
+        waited >= context.timing.time_check_patience()
+            || may_go_on && check.peers.iter().all(|&peer| has_echoed(peer) || context.is_down(peer))
     }
 }

@@ -9,13 +9,16 @@ pub(super) struct VoteCount {
     pub electorate: Electorate,
     pub yes: Seats,
     pub no: Seats,
+    /// Those among them who would refuse the next attempt too, and so are as good as absent.
+    pub unable: Seats,
     /// Those whose votes would still complete the fast path, once the slow one has been begun beside it.
     pub late: Seats,
 }
 
 impl VoteCount {
     pub fn new(generation: GenerationId, electorate: Electorate) -> Self {
-        Self { generation, electorate, yes: Seats::default(), no: Seats::default(), late: Seats::default() }
+        let (yes, no, unable, late) = Default::default();
+        Self { generation, electorate, yes, no, unable, late }
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -26,9 +29,9 @@ impl VoteCount {
         !self.no.is_empty() && !self.electorate.is_quorum(self.electorate.voters() - self.no)
     }
 
-    /// A quorum has answered, but not all for it, so it depends on the slowest.
+    /// A quorum has answered, but not all for it, so it depends on the slowest. Another attempt may not.
     pub fn is_split(&self) -> bool {
-        !self.has_quorum() && self.electorate.is_quorum(self.yes | self.no)
+        !self.has_quorum() && self.electorate.is_quorum(self.yes | (self.no - self.unable))
     }
 
     pub fn unanswered(&self) -> Seats {

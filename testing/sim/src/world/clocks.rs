@@ -1,10 +1,10 @@
-//! Clocks that jump or stand still, and what must hold of timestamps, deadlines and expiry whatever they do.
+//! Clocks that jump or stand still, and what must hold of timestamps and of expiry whatever they do.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessera_map::{Map, Settings};
-use tessera_model::{Answer, Now, Reply, Request, Test, Timestamp, Verdict};
+use tessera_model::{Now, Timestamp};
 
 use super::World;
 use crate::breach::{Breach, Checked};
@@ -16,13 +16,11 @@ use crate::time::{WALL_ORIGIN, ms, us};
 
 /// A node believes its own clock if that is two seconds from the others', and votes add a little.
 const LEAD_MAX: Duration = ms(2001);
-/// How long after its deadline a replica still votes for an attempt.
-const GRACE: Duration = ms(100);
 
 #[derive(Default)]
 pub struct Clocks {
     /// The machines whose clocks have ever jumped.
-    wild: BTreeSet<MachineId>,
+    pub(super) wild: BTreeSet<MachineId>,
     /// Some map had fewer than three zones, so that one of them might outvote the rest.
     had_few_zones: bool,
 }
@@ -61,7 +59,8 @@ impl World {
         let id = if self.plan.one_wild_clock { MachineId(1) } else { victim };
         self.machines[id].process.as_ref()?;
         if fault == Fault::Suspension {
-            let (until, stops_wall) = (self.lasting(), self.rng.bool());
+            let length = self.rng.spread(ms(50)..=ms(4000));
+            let (until, stops_wall) = (self.ending_after(length), self.rng.bool());
             self.suspend(id, until, stops_wall);
         } else {
             let jump = self.rng.spread(ms(2500)..=ms(72 * 3_600_000));
@@ -127,29 +126,6 @@ impl World {
                 format!("{id} writes at {at:?}, and only {wild:?} have jumped"),
             ));
         }
-        Ok(())
-    }
-
-    /// A call that was sent after a deadline, by the true time, commits nothing. That needs all clocks but one to be right.
-    pub fn watch_deadlines(&mut self, id: MachineId, index: usize, reply: &Reply) -> Checked {
-        let (call, wild) = (&self.clients.history.calls[index], &self.monitor.clocks.wild);
-        let (Request::Transact(transaction), Ok(Answer::Ran { outcome, .. })) = (&call.request, reply) else {
-            return Ok(());
-        };
-        let sound = self.machines.iter().filter(|machine| !wild.contains(&machine.id));
-        let lag = sound.map(|machine| machine.skew + machine.jump).fold(0, Ord::min).unsigned_abs();
-        let sent = WALL_ORIGIN + call.start - Duration::from_nanos(lag) - GRACE;
-        let is_past = |test: &Test| matches!(*test, Test::Before(unix_ms) if (1..=sent.0 / 1_000_000).contains(&unix_ms));
-        if wild.len() > 1 || !transaction.guards.iter().any(|guard| is_past(&guard.test)) {
-            return Ok(());
-        }
-        if outcome.verdict == Verdict::Committed {
-            return Err(Breach::new(
-                "late commit",
-                format!("{id} commits #{index}, sent after its deadline"),
-            ));
-        }
-        self.count("watched", "late-calls", 1);
         Ok(())
     }
 

@@ -260,6 +260,26 @@ fn an_id_whose_outcome_was_dropped_is_not_taken_for_unseen_even_by_a_new_generat
 
 /// The resend has a timestamp above every fence, so only the fences' horizon is in its way.
 #[test]
+fn a_coordinator_that_was_briefly_away_gets_no_vote_for_an_expired_id() {
+    let mut plan = forgetful_plan(&[&[1, 2, 3]]);
+    plan.settings.retention = ms(800);
+    let mut cluster = Script::with(plan);
+    let payment = pay(&mut cluster, 5, &["k0"]);
+    let silence = cluster.isolate(&[5]);
+    keep_busy(&mut cluster, 1, "k0b", ms(2700));
+    cluster.lift(silence);
+    let deaf = cluster.hold(|parcel| parcel.to.0 == 5);
+    let resend = cluster.submit(5, payment);
+    cluster.run_for(ms(10));
+    assert!(cluster.count(Event::VoteRefused) >= 3);
+    cluster.lift(deaf);
+    assert_eq!(cluster.await_reply(resend), Err(Failure::IdExpired));
+    assert_eq!(cluster.read(2, "k0"), "1,");
+    cluster.finish();
+}
+
+/// The same after so long that it first asks for the time.
+#[test]
 fn a_coordinator_with_an_old_map_gets_no_vote_for_an_expired_id() {
     let mut cluster = forgetful(&[&[1, 2, 3]]);
     let payment = pay(&mut cluster, 5, &["k0"]);

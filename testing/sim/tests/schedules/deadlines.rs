@@ -4,6 +4,8 @@ use tessera_model::{
     Answer, Failure, Guard, Key, Operation, Request, Timestamp, Transaction, Value, Verdict,
 };
 
+use tessera_protocol::report::Event;
+
 use super::*;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -84,6 +86,71 @@ fn a_resumed_machine_declines_a_late_capture_even_if_its_wall_clock_stood_still(
 }
 
 #[test]
+fn a_deadline_without_a_key_is_not_left_to_a_machine_that_stood_still() {
+    let mut cluster = zoned();
+    let until = cluster.true_time() + ms(300);
+    cluster.suspend(1, ms(8000), true);
+    let deaf = cluster.discard(|parcel| parcel.to.0 == 1);
+    cluster.run_for(ms(7999));
+    cluster.lift(deaf);
+    let call =
+        cluster.submit(1, Request::Transact(Transaction { guards: before(until), ..Transaction::default() }));
+    assert_eq!(verdict(&mut cluster, call), DECLINED);
+    cluster.finish();
+}
+
+/// Machine 1 has stood still, and has voted for a late capture. Only machine 2 can make a majority with it.
+#[test]
+fn a_replica_that_restarts_does_not_follow_a_slow_clocks_vote() {
+    let mut cluster = zoned();
+    let until = cluster.true_time() + ms(300);
+    cluster.suspend(1, ms(8000), true);
+    let apart = cluster.isolate(&[1]);
+    cluster.run_for(ms(7999));
+    let call = capture(&mut cluster, 1, until);
+    cluster.run_for(ms(5));
+    (1..=3).for_each(|machine| cluster.kill(machine));
+    cluster.lift(apart);
+    (1..=2).for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(5000));
+    let again = cluster.submit(2, cluster.request(call));
+    assert_eq!(verdict(&mut cluster, again), DECLINED);
+    assert!(cluster.count(Event::VoteRecollected) > 0);
+    cluster.start(3);
+    cluster.finish();
+}
+
+/// The capture took the fast path in time, and the replica that restarts after the deadline has lost its vote.
+#[test]
+fn a_lost_vote_is_cast_again_after_the_deadline() {
+    for is_trusted in [false, true] {
+        let mut cluster = zoned();
+        cluster.back_up(2);
+        let untold = cluster.discard_messages(|_, message| {
+            !matches!(message, Message::Share(_, ToShare::PreAccept(_)) | Message::Proposer(..))
+        });
+        let until = cluster.true_time() + ms(300);
+        let call = capture(&mut cluster, 4, until);
+        cluster.run_for(ms(1));
+        (1..=4).for_each(|machine| cluster.crash(machine));
+        cluster.lift(untold);
+        cluster.roll_back(2);
+        cluster.run_for(ms(1000));
+        (1..=2).for_each(|machine| cluster.start(machine));
+        if is_trusted {
+            cluster.run_for(ms(1000));
+            (1..=2).for_each(|machine| cluster.overrule(machine, cluster.word_for(machine)));
+            cluster.run_for(ms(5000));
+        }
+        (3..=4).for_each(|machine| cluster.start(machine));
+        cluster.run_for(ms(5000));
+        let again = cluster.submit(1, cluster.request(call));
+        assert_eq!(verdict(&mut cluster, again), Ok(Verdict::Committed));
+        cluster.finish();
+    }
+}
+
+#[test]
 fn a_resumed_machine_stamps_by_the_present() {
     let mut cluster = zoned();
     cluster.suspend(1, ms(8000), false);
@@ -132,6 +199,88 @@ fn one_fast_clock_ends_no_hold_early() {
         assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
     }
     cluster.finish();
+}
+
+#[test]
+fn one_fast_clock_and_one_slow_disk_refuse_no_deadline() {
+    let mut cluster = zoned();
+    cluster.set_clock(1, HOUR_MS);
+    for machine in [1, 2, 3, 4] {
+        let until = cluster.true_time() + ms(60_000);
+        cluster.stall_journal(3, ms(30));
+        let call = capture(&mut cluster, machine, until);
+        assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
+    }
+    cluster.finish();
+}
+
+/// Its write raises the range's floor past the others' clocks.
+#[test]
+fn one_clock_that_is_a_little_fast_aborts_no_call() {
+    for (wait, machine) in (0..200).step_by(5).zip([2, 5].into_iter().cycle()) {
+        let mut cluster = zoned();
+        cluster.set_clock(1, 1500);
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(wait));
+        cluster.commit(machine, &["k0"]);
+    }
+}
+
+/// The monitor fails any write whose timestamp is ahead.
+#[test]
+fn a_clock_source_that_runs_fast_moves_no_timestamp() {
+    for (gain, pause) in [(5, 1), (5, 100), (30, 10)] {
+        let mut cluster = zoned();
+        cluster.jump_clock_source(1, ms(2500));
+        for step in 0..2000 {
+            cluster.jump_clock_source(1, ms(gain));
+            cluster.run_for(ms(10));
+            if step % pause == 0 {
+                (1..=2).for_each(|machine| cluster.commit(machine, &["k0"]));
+            }
+        }
+        let until = cluster.true_time() + ms(2000);
+        let call = capture(&mut cluster, 2, until);
+        assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
+        cluster.finish();
+    }
+}
+
+/// Machine 1 takes calls for 15 s, with a clock source that runs half again as fast.
+fn run_fast(cluster: &mut Script) {
+    for step in 0..1500 {
+        cluster.jump_clock_source(1, ms(5));
+        cluster.run_for(ms(10));
+        if step % 20 == 0 {
+            cluster.append(1, &["k0"]);
+        }
+    }
+}
+
+/// Its old samples of those that it no longer hears run as fast as it does.
+fn captures_after_a_fast_clock_source_has_lost(unheard: &[u32]) {
+    let mut cluster = zoned();
+    cluster.jump_clock_source(1, ms(2500));
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(3000));
+    let apart = cluster.cut(&[1], unheard);
+    run_fast(&mut cluster);
+    cluster.lift(apart);
+    run_fast(&mut cluster);
+    let until = cluster.true_time() + ms(2000);
+    let call = capture(&mut cluster, 2, until);
+    assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
+    cluster.finish();
+}
+
+#[test]
+fn a_fast_clock_source_that_is_cut_off_moves_no_timestamp() {
+    captures_after_a_fast_clock_source_has_lost(&Vec::from_iter(2..=12));
+}
+
+#[test]
+fn a_fast_clock_source_that_hears_only_one_other_zone_moves_no_timestamp() {
+    captures_after_a_fast_clock_source_has_lost(&[3, 6, 9, 12]);
 }
 
 #[test]

@@ -57,3 +57,19 @@ fn a_range_that_waits_for_a_witness_leaves_nothing_in_doubt_in_another() {
     refuses_and_spares_the_other_range(&mut cluster);
     cluster.finish();
 }
+
+/// Machine 1 hears neither of its fellows. Its refusal needs no sync, and so comes long before the vote of machine 3.
+#[test]
+fn a_stranded_replica_and_one_slow_disk_refuse_no_transfer() {
+    let mut cluster = two_ranges();
+    let cut = cluster.cut(&[1], &[2, 3]);
+    cluster.commit(COORDINATOR, &["k0", "k1"]);
+    cluster.run_for(ms(6000));
+    for coordinator in 4..=COORDINATOR {
+        cluster.stall_journal(3, ms(30));
+        let call = cluster.append(coordinator, &["k0", "k1"]);
+        assert!(cluster.await_reply(call).is_ok());
+    }
+    cluster.lift(cut);
+    cluster.finish();
+}

@@ -21,6 +21,8 @@ const LEAD_MAX: Duration = ms(2001);
 pub struct Clocks {
     /// The machines whose clocks have ever jumped.
     pub(super) wild: BTreeSet<MachineId>,
+    /// One of them has been behind.
+    pub(super) was_slow: bool,
     /// Some map had fewer than three zones, so that one of them might outvote the rest.
     had_few_zones: bool,
 }
@@ -60,7 +62,9 @@ impl World {
         self.machines[id].process.as_ref()?;
         if fault == Fault::Suspension {
             let length = self.rng.spread(ms(50)..=ms(4000));
-            let (until, stops_wall) = (self.ending_after(length), self.rng.bool());
+            // Most other faults are too short for samples to lapse.
+            let until = if self.rng.bool() { self.lasting() } else { self.ending_after(length) };
+            let stops_wall = self.rng.bool();
             self.suspend(id, until, stops_wall);
         } else {
             let jump = self.rng.spread(ms(2500)..=ms(72 * 3_600_000));
@@ -98,6 +102,7 @@ impl World {
     }
 
     pub fn set_clock(&mut self, id: MachineId, ahead_nanos: i64) {
+        self.monitor.clocks.was_slow |= ahead_nanos < 0;
         note!(self, id, Fault, "clock is now off by {:+.3} s", ahead_nanos as f64 / 1e9);
         self.machines[id].jump = ahead_nanos;
         self.monitor.clocks.wild.insert(id);
@@ -116,7 +121,7 @@ impl World {
 
     /// No one machine or zone moves the cluster's time ahead.
     pub fn watch_timestamp(&self, id: MachineId, at: Timestamp) -> Checked {
-        let Clocks { wild, had_few_zones } = &self.monitor.clocks;
+        let Clocks { wild, had_few_zones, .. } = &self.monitor.clocks;
         let in_one_zone = || {
             wild.iter().all(|&one| Some(self.plan.zone(one)) == wild.first().map(|&id| self.plan.zone(id)))
         };

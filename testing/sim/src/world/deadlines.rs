@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_model::{Answer, Guard, Reply, Request, RequestId, Test, Timestamp, Transaction, Verdict};
+use tessera_model::{Answer, Guard, Reply, Request, RequestId, Span, Test, Timestamp, Transaction, Verdict};
 use tessera_protocol::report::Event;
 
 use super::World;
@@ -19,8 +19,8 @@ const GRACE: Duration = ms(100);
 pub struct Deadlines {
     /// When each id was first sent, or `None` if any of its calls was in time.
     late_since: BTreeMap<RequestId, Option<Duration>>,
-    /// When a replica last cast a vote that it may have lost, which no deadline can stop (R14).
-    recast_at: Duration,
+    /// When a holder of these keys cast a vote that it may have lost, which no deadline can stop (R14). That is an open bug.
+    recasts: Vec<(Duration, Span)>,
 }
 
 fn deadline_of(guard: &Guard) -> Option<Timestamp> {
@@ -65,8 +65,14 @@ impl World {
 
     pub fn note_recast_vote(&mut self, id: MachineId, event: Event) {
         let machine = &self.machines[id];
-        if event == Event::VoteRecollected && (machine.may_doubt || machine.awaits_token) {
-            self.clients.deadlines.recast_at = self.now;
+        if event == Event::VoteRecollected
+            && (machine.may_doubt || machine.awaits_token)
+            && let Some((map, node)) = self.monitor.newest.as_ref().zip(machine.node)
+        {
+            self.clients
+                .deadlines
+                .recasts
+                .extend(map.held_by(node).map(|range| (self.now, range.span.clone())));
         }
     }
 
@@ -75,7 +81,7 @@ impl World {
         let Ok(answer @ (Answer::Ran { outcome, .. } | Answer::Recorded(outcome))) = reply else {
             return Ok(());
         };
-        let (call, Deadlines { late_since, recast_at }) =
+        let (call, Deadlines { late_since, recasts }) =
             (&self.clients.history.calls[index], &self.clients.deadlines);
         let late_since = match (&call.request, answer) {
             (Request::Transact(transaction), Answer::Ran { .. }) => {
@@ -89,15 +95,15 @@ impl World {
             }
             (request, _) => request.id().and_then(|id| *late_since.get(id)?),
         };
-        let is_promised = |sent: &Duration| match self.monitor.clocks.wild.len() {
-            0 => true,
-            1 => recast_at < sent,
-            _ => false,
+        let Some(sent) = late_since.filter(|_| self.monitor.clocks.wild.len() <= 1) else { return Ok(()) };
+        let may_concern = |(at, span): &(Duration, Span)| {
+            *at >= sent && call.request.id().is_none_or(|id| span.contains(&id.home))
         };
-        if late_since.filter(is_promised).is_none() {
-            return Ok(());
-        }
         if outcome.verdict == Verdict::Committed {
+            if self.monitor.clocks.was_slow && recasts.iter().any(may_concern) {
+                self.count("watched", "excused-late-commits", 1);
+                return Ok(());
+            }
             return Err(Breach::new(
                 "late commit",
                 format!("{id} commits #{index}, sent after its deadline"),

@@ -120,6 +120,26 @@ fn a_replica_that_restarts_does_not_follow_a_slow_clocks_vote() {
     cluster.finish();
 }
 
+/// An open bug. After a power cut, neither of the others can tell that it has not voted for the capture in time.
+#[test]
+#[should_panic(expected = "the late capture commits")]
+fn replicas_that_lose_power_do_not_follow_a_slow_clocks_vote() {
+    let mut cluster = zoned();
+    let until = cluster.true_time() + ms(300);
+    cluster.suspend(1, ms(8000), true);
+    let apart = cluster.isolate(&[1]);
+    cluster.run_for(ms(7999));
+    let call = capture(&mut cluster, 1, until);
+    cluster.run_for(ms(5));
+    cluster.kill(1);
+    (2..=3).for_each(|machine| cluster.crash(machine));
+    cluster.lift(apart);
+    (1..=3).for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(5000));
+    let again = cluster.submit(2, cluster.request(call));
+    assert_ne!(verdict(&mut cluster, again), Ok(Verdict::Committed), "the late capture commits");
+}
+
 /// The capture took the fast path in time, and the replica that restarts after the deadline has lost its vote.
 #[test]
 fn a_lost_vote_is_cast_again_after_the_deadline() {

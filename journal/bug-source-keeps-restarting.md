@@ -78,3 +78,11 @@ The second was kept. The third would also have every unbroken copy of such a ran
 That is also why seed 14 now passes. The excuse is gone, and the test is as strict as it was before it. **The bug is rarer and not cured**, so a change of timing can make some storm stick again.
 
 **Why staged copies are still not kept.** Beside a new stored form, rows that outlast a restart in a draft would need rules for purges, for the quarantine, for old disks and for the room that they take. Those are four new ways to a wrong row, against a wait that needs three faults at once.
+
+## Bookmarks from the start
+
+The fixes for wrong clocks changed the timing, and two storms stuck again: seed 14 of `Prey::Gaps` and seed 168 of `Prey::SpareRows`, at the commit "Show two bugs of deadlines that are still open". They did so without the new faults of clocks too.
+Seed 14 was traced. After a restart of the receiver, its next copy had no bookmarks, and ended with the source's next failed read.
+
+So the third variant is now in use: a receiver that its range depends on asks for bookmarks at once (`a_copy_on_which_its_range_depends_does_not_begin_anew`). Its cost is the one named above, and is still not measured. It may slow the copy of a busy range beside a dead replica.
+Both seeds pass with it, which may again be because their storms take another course. **The bug is still not cured.**

@@ -51,13 +51,11 @@ fn interrupted() -> Script {
 }
 
 #[test]
-fn a_copy_on_which_its_range_depends_begins_anew_only_once() {
+fn a_copy_on_which_its_range_depends_does_not_begin_anew() {
     let mut cluster = interrupted_once();
     cluster.destroy(1);
-    for _ in 0..2 {
-        cluster.start(2);
-        interrupt(&mut cluster);
-    }
+    cluster.start(2);
+    interrupt(&mut cluster);
     assert!(copied(&cluster) > 2000);
     cluster.finish();
 }

@@ -1076,3 +1076,37 @@ The reader wrote none of these changes, and judged them by reading every commit.
 | `dabf80b2`, `late_words.rs` | **Stricter.** It now waits for the meeting that it had only assumed, and every later step stays |
 | `6b5089c6` †, old folders | **Stricter.** Version 7 is tested as before, and version 8 in the same way |
 | `004f04e2`, a share that is sent again | **Stricter.** It has twice the cases and the same assertion. Its loss now spares the rival's accept, so that an overdraft is possible. Nothing in the script asserts that it gets there, so only `W4-resent` would show another drift. `hold-probe` names a third script, which is not about it |
+
+## From `9552655c` to `82b25f93`
+
+This is an independent, model-run reading of the tests, monitors, fixtures, mutants and reproductions that changed. The reader wrote none of them, and ran none. The mends are their authors'.
+It also read the work on deadlines, witnesses and memory before that was merged, which is marked †. Later changes to that work are not covered.
+
+### Still weaker
+
+| change | was the old test wrong? | verdict |
+|---|---|---|
+| † `a_node_that_replays_votes_as_soon_as_it_is_needed` | No. The answer now waits for the replay | **Looser:** 125 ms in place of 80 as Tessera ships. A draft had no bound of its own. The 80 ms hold at version 8 and without verified writes, and are otherwise an expected failure |
+| † The monitor of deadlines | No. A late payment does commit | **Looser** by one excuse, which was narrowed: a clock has been slow, and a holder of the home range has recast a vote from an unproven disk. It need not be that attempt's vote. Each case is counted, and the bug has an expected failure. **Stricter** about recorded outcomes and early declines |
+| † The homecoming excuses two lost disks that wait for each other | It demanded progress through three faults | **Looser.** Each case is now counted, and a script shows the same wait at version 8 |
+| † A replica with holes or stale rows may load a row while a dispute is open, and `a_range_that_is_resumed_leaves_a_gap` lets two replicas differ | Outdated by the new rules | **Looser,** and narrowly so |
+| `quick-restarts-beside-a-stuck-payment-still-leave-a-gap.py` accepts a replay in place of a copy | Outdated, since the fix avoids those copies | The verdict is the same, but **narrower.** The gap after copies is open, and shows only with `NO_BACKLOG=1`, which no list of stories had at `82b25f93` |
+
+### Weaker, and mended
+
+| change | now |
+|---|---|
+| † Five scripts of reads and scans ran only without verified writes | They run both ways. Only the old way demands the retry or the refusal |
+| † Two mutants and the scripts of lost checks no longer met version 8's rules | The mutants are back. Their scripts and that of lost lists run at both versions |
+| † Suspensions had a new length in place of the old | Both are drawn |
+| `1114405c` bounded each writer's bytes, so another node could write the base anew | The total is bounded, from both sides |
+| `b9f3278b` restored an old archive only at version 8 | It is restored at 8 and 9 |
+| `4dfeec54` replaced the sample folders of version 8 | Both samples are opened |
+| `ab608247` made a lost answer conditional | The test asserts that one was lost |
+
+### As strict, or stricter
+
+- **Tests that had demanded a bug** now demand its absence: INVALID_ARGUMENT that spoke for every sending, a log that was dropped at the first error, a gap beside a stuck attempt, and a backup that stopped or moved without its last writes. † Several expected failures must now pass, some only after an operator has chosen a replica.
+- **New setups keep their demands:** the restore that plans anew, the two scripts of a small lead, the adds across a break, `node disown --earlier`, and † the expired id, whose mutant names a new script. The first no longer meets a running cluster's joins.
+- **The other mutants** quote the new code, and break the same rules.
+- **129 reproductions** were compared with their finders' originals. They differed in style, in shared code, and by one more case, but in no limit or verdict. † `a-copy-of-the-wrong-replica-confirms-an-overdraft.py` now lets an operator end a halt beside a lost disk, and checks every balance.

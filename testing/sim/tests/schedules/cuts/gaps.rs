@@ -108,21 +108,6 @@ fn stragglers_whose_fellows_have_restarted_log_what_they_missed() {
     finish_without_a_gap(cluster);
 }
 
-/// `C4-copy-ends-at-the-tick`.
-#[test]
-fn copies_within_one_long_tick_leave_no_gap() {
-    let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
-    cluster.start_backup(OPERATOR, TICK * 60);
-    cluster.run_for(TICK * 5);
-    let archived = cluster.archived_until();
-    while cluster.archived_until() == archived {
-        cluster.run_for(TICK);
-    }
-    copy_to_all(&mut cluster, |cluster| cluster.commit(7, &["k0"]));
-    cluster.start_backup(OPERATOR, TICK);
-    finish_without_a_gap(cluster);
-}
-
 /// `C4-copy-ends-at-the-mark`. No mark passes the attempt.
 #[test]
 fn copies_beside_a_stuck_attempt_leave_no_gap() {

@@ -11,7 +11,7 @@ names no archive. That was so before, but [an earlier fix](bug-the-restore-steps
 
 **That was not enough.** The test of the tools then wrote `backup-stop-closes-an-archive-whose-backlog-is-not-shipped.py`. After a move, the new holder's base made the present restorable
 while the old holders were still shipping older writes, and the feed got 89 of 300 payments. So each node now reports the oldest time that it has yet to ship, and the command waits for all that answer.
-A node that is down cannot be asked.
+A node that is down cannot be asked. Nor does a holder count that does not serve: a test of this fix showed that it would block the command for ever, with `one-node-that-does-not-serve-keeps-a-whole-archive-from-being-closed.py`.
 
 An independent, model-run test of the remaining leads showed the same loss for `backup start` with another URL, with `changing-the-archive-drops-the-old-ones-unshipped-writes.py`. It now waits and refuses alike.
 

@@ -46,7 +46,7 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
         let at = at.map_or_else(|| newest(archive), Ok)?;
         note(format_args!("exporting at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
         let cut = despite_deletions(|| archive.cut_of_values(&span, at))?;
-        let write = |stdout: &mut BufWriter<File>| {
+        let write = |stdout: &mut BufWriter<File>| -> Result<()> {
             let mut line = String::new();
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));
             for row in cut {
@@ -67,7 +67,13 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
             note(format_args!("exported {}", count(counts.rows(), "row")));
             Ok(())
         };
-        to_stdout(|stdout| write(stdout).inspect_err(|_| _ = end_within_a_line(stdout)))
+        to_stdout(|stdout| {
+            write(stdout).inspect_err(|error| {
+                if error.is::<io::Error>() {
+                    _ = end_within_a_line(stdout);
+                }
+            })
+        })
     });
     work.await
 }
@@ -76,6 +82,10 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
 fn end_within_a_line(stdout: &mut BufWriter<File>) -> io::Result<()> {
     let Some(b'{' | b'\n') = stdout.buffer().first() else { return Ok(()) };
     let end = stdout.get_mut().stream_position()?;
+    // A file that is appended to has the position 0 until a write has succeeded.
+    if end != stdout.get_ref().metadata()?.len() {
+        return Ok(());
+    }
     stdout.get_ref().set_len(end.saturating_sub(LINE_END.len() as u64))
 }
 

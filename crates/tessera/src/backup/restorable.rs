@@ -79,6 +79,8 @@ pub async fn wait_until_shipped(cluster: &mut Cluster) -> Result<Timestamp> {
     let at = wait_until_restorable(cluster, false).await?;
     let is_behind = |archive: &pb::ArchiveReport| (1..at.0).contains(&archive.unshipped_from);
     let (mut reports, mut shown_at) = (cluster.reports(|_| true).await, Instant::now());
+    // A holder that does not serve neither ships nor learns what others have, so it counts as down.
+    reports.retain(|_, report| report.serving || report.archive.as_ref().is_some_and(|it| it.has_leftovers));
     loop {
         reports.retain(|_, report| report.archive.as_ref().is_some_and(is_behind));
         if reports.is_empty() {

@@ -3,7 +3,7 @@
 use std::env;
 use std::path::Path;
 
-const SOURCES: [&str; 2] = ["src/tables/edges.cc", "src/tables/file_system.cc"];
+const SOURCES: [&str; 3] = ["src/tables/block_ends.cc", "src/tables/edges.cc", "src/tables/file_system.cc"];
 
 fn main() {
     let package = env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys says where it is");

@@ -3,7 +3,7 @@
 drain warns of unshipped writes. The old machines are suspended, the bucket returns, and the operator removes them.
 
 What must happen: "If a drained node still has unshipped writes, ... `node remove` refuses unless you add `--force`"
-(docs/backup.md, promise 119). The script also passes if the removal warns that it cannot tell, or if no gap is left.
+(docs/backup.md, promise 119). The script also passes if no gap is left. A warning is not enough.
 
 What happens: each removal exits with 0, and says that the node's "data folder can be deleted". Those folders have the
 last copies of the payments' history, and the archive has a gap.
@@ -56,13 +56,13 @@ for name in OLD:
     done = fleet.run("node", "remove", name)
     said = done.stderr + done.stdout
     print(f"node remove {name}: {done.returncode}, {said.strip()}")
-    if re.search(r"warning|ship|\bgap\b", said):
-        end(0, "the operator was warned")
+    if done.returncode and re.search(r"ship|\bgap\b", said):
+        end(0, "the removal was refused")
     must(done)
 fleet.now()
 verified = run("backup", "verify", "--from", URL)
 print(said := verified.stdout + verified.stderr)
 if verified.returncode != 0 and re.search(r"\bgap\b|lacks", said):
-    end(1, "no removal warned, and the archive has a gap")
+    end(1, "no removal was refused, and the archive has a gap")
 must(verified)
 end(0, "no write was left unshipped")

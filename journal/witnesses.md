@@ -77,6 +77,7 @@ Four are mended and their scripts pass. The other three are in the table above.
 With those latest fixes, only the simulator's scripts and `answers_that_nobody_reads_are_bounded` have been run, and pass. Every scan now takes room for pages, since none is read on its coordinator alone.
 
 1. Run all the suites and new seeds again, and then the fault harness, the acceptance tests and `make upgrade`, none of which has met the patch.
-2. Run the mutants in `witnesses.toml`, which have not been run.
+2. Mend two tests that pass without their fixes. Of the 18 mutants in `witnesses.toml`, `W5-implicated` survives `a_learner_keeps_no_wrong_outcome_of_a_leaver_that_is_then_outvoted`.
+   `W8-reads` is caught, but not by `a_write_returns_no_value_that_only_one_replica_has_found`.
 3. Take the mended scripts off the lists of open bugs, put the three new ones on, and add the patch's notes to the journal's index.
 4. Run the harsh storms at length, and measure the cost.

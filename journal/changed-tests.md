@@ -1080,7 +1080,7 @@ The reader wrote none of these changes, and judged them by reading every commit.
 ## From `9552655c` to `82b25f93`
 
 This is an independent, model-run reading of the tests, monitors, fixtures, mutants and reproductions that changed. The reader wrote none of them, and ran none. The mends are their authors'.
-It also read the work on deadlines, witnesses and memory before that was merged, which is marked †. Later changes to that work are not covered.
+It also read the work on deadlines, witnesses and memory before that was merged, which is marked †. Later changes to that work are not covered, and the witnesses are [still a patch](witnesses.md).
 
 ### Still weaker
 

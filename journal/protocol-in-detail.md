@@ -595,7 +595,6 @@ A request that has had its turn in one line keeps that while it waits in another
 | replica | the share takes over 4 KiB, the replica remembers another such of the same or a later period of two fences, and the node's records, unstored writes, unsent results and blocks on their way to the backlog together take over 160 MiB (`flow/admission/bulk.rs`) | the same. In each period one more share is let in, whose attempt has several ranges and whose route was drawn by lot, alike at all replicas |
 | replica | the share takes over 1 KiB and up to 4 KiB, the replica has taken 40 KiB of such in this period, and that sum is over 200 MiB | the same, with the same draw |
 | replica | the share is smaller, the replica has taken 32 KiB of such in this period, and that sum is over 320 MiB | the same, without a draw |
-| replica | the share scans, and results have piled up for its coordinator | the same |
 | replica | its disk is busy, it is catching up or outpaced, and the others are a quorum | the same |
 | replica | its disk has under half of its reserve left, and the share may grow a key; or under a quarter, and it writes at all | the same, and in silence if the others have room. It then fetches no body either. It replays no block, and falls behind until it has room (`replica/room.rs`) |
 | node | a sync has not finished for a second, or its disk is full | it neither reads letters nor writes any, seems dead, and catches up later |

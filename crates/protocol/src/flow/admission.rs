@@ -12,8 +12,7 @@
 //! | | `attempts` | a range has no quorum that answers and is not stranded, or the quorum's packets have piled up |
 //! | | `headroom` | no quorum has room on its disks for what the attempt writes |
 //! | | `scans` | the first attempt scans, and too many scans are late at every node that would read for it |
-//! | | `pages` | it scans many ranges or large pages, and has waited in vain for room for them |
-//! | each replica | `replica::refusals` | its node's memory is full, its disk is behind, a scan's coordinator has yet to read earlier results, or a coordinator that hears far too late has a vote already |
+//! | each replica | `replica::refusals` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
 //! | | `bulk` | the share is medium or large, and the node's records, unstored writes, unsent results and unwritten blocks together take too much |
 //! | | `headroom` | its own disk has too little left of its reserve |
 //! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
@@ -27,7 +26,6 @@ mod attempts;
 mod bulk;
 mod disk;
 mod headroom;
-mod pages;
 mod queues;
 mod requests;
 mod scans;
@@ -37,7 +35,6 @@ mod weight;
 pub(crate) use self::attempts::{Hold, check_attempt};
 pub(crate) use self::bulk::Reserve;
 pub(crate) use self::headroom::headroom_to_vote;
-pub(crate) use self::pages::{FULL_PAGES_MAX, PageRoom, Pages};
 pub(crate) use self::queues::{Latecomers, Served, yields_to_tallies};
 pub(crate) use self::requests::{Admission, Pass};
 pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};

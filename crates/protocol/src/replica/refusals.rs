@@ -20,7 +20,6 @@ pub(crate) fn has_room_for_attempt(context: &Context, replica: &mut Replica, sha
     let is_full = is_over_limit
         || !reserve.admit(context, share, || records.last_large())
         || context.disk_is_swamped()
-        || share.body.has_scans() && !context.has_room_for_results(share.id.attempt.coordinator)
         || spares_its_disk(context, replica, share.id.generation);
     if !is_full {
         return true;

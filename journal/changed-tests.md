@@ -1110,3 +1110,5 @@ It also read the work on deadlines, witnesses and memory before that was merged,
 - **New setups keep their demands:** the restore that plans anew, the two scripts of a small lead, the adds across a break, `node disown --earlier`, and † the expired id, whose mutant names a new script. The first no longer meets a running cluster's joins.
 - **The other mutants** quote the new code, and break the same rules.
 - **129 reproductions** were compared with their finders' originals. They differed in style, in shared code, and by one more case, but in no limit or verdict. † `a-copy-of-the-wrong-replica-confirms-an-overdraft.py` now lets an operator end a halt beside a lost disk, and checks every balance.
+
+Another such reading covered `0354843e`, which stages one break fewer in two scripts. That in `bookmarks.rs` is stricter. That in `tallies.rs` is as strict as before, but a copy that began anew could always pass it.

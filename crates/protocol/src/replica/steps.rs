@@ -6,5 +6,6 @@ mod dispute;
 mod forget;
 mod halt;
 mod learn;
+mod read;
 mod reshape;
 mod start;

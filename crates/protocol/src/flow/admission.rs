@@ -35,7 +35,7 @@ mod weight;
 pub(crate) use self::attempts::{Hold, check_attempt};
 pub(crate) use self::bulk::Reserve;
 pub(crate) use self::headroom::headroom_to_vote;
-pub(crate) use self::queues::{Latecomers, Served, yields_to_tallies};
+pub(crate) use self::queues::{Latecomers, Served, insists, yields_to_tallies};
 pub(crate) use self::requests::{Admission, Pass};
 pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};
 pub(crate) use self::stalls::{has_stalled, is_overdue, is_read_stuck, patience_with_read};

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use tessera_map::{ClusterVersion, Map};
 use tessera_model::{Key, Timestamp, Version};
 
 use crate::Timing;
@@ -55,11 +56,17 @@ fn is_jammed(queue: &Queue, time: Timestamp, writes: bool, timing: &Timing) -> b
 
 /// Whether an attempt that began at `time` conflicts with a tally that may not leave the front of the queue for long.
 /// Mere slowness would not let much later ones pass it.
-fn has_stuck_tally(slot: &Slot, time: Timestamp, writes: bool, timing: &Timing) -> bool {
+fn has_stuck_tally(slot: &Slot, time: Timestamp, writes: bool, insists: bool, timing: &Timing) -> bool {
     slot.first_tally(writes).is_some_and(|at| {
         let is_passed = slot.row().flatten().is_some_and(|row| at < row.version.at - timing.tally_patience());
-        is_passed && at < time || at < time - timing.queue_wait()
+        is_passed && at < time && !insists || at < time - timing.queue_wait()
     })
+}
+
+/// A comparison that has been refused before comes as an attempt that only reads, and yet cannot be withdrawn. A steady
+/// stream of slow adds would otherwise keep its key from ever being compared.
+pub(crate) fn insists(map: &Map, share: &Share) -> bool {
+    !share.read_only && share.body.only_reads() && map.version_at(share.epoch) >= ClusterVersion::V9
 }
 
 /// A scan over several ranges does not. While any link is bad, some tally in its span is always late, so it would starve.
@@ -77,17 +84,24 @@ pub(crate) struct Latecomers {
 
 impl Latecomers {
     /// Lets an attempt have a vote, or refuses. It names the key only if all its requests would wait too long.
-    pub fn admit(&mut self, share: &Share, outlook: Outlook, timing: &Timing) -> Result<(), Option<Key>> {
+    pub fn admit(
+        &mut self,
+        share: &Share,
+        insists: bool,
+        outlook: Outlook,
+        timing: &Timing,
+    ) -> Result<(), Option<Key>> {
         if outlook.scans() == 0 && outlook.cells().all(|(slot, _)| slot.queue.len() == 1) {
             return Ok(());
         }
         let (id, time) = (share.id, share.id.attempt.time);
         let place = Version { at: time, attempt: id.attempt };
-        let mut behind_stuck =
-            outlook.cells().filter(|(slot, touch)| has_stuck_tally(slot, time, touch.writes, timing));
+        let mut behind_stuck = outlook
+            .cells()
+            .filter(|(slot, touch)| has_stuck_tally(slot, time, touch.writes, insists, timing));
         if behind_stuck.any(|(slot, touch)| !touch.is_tally || !slot.could_pass(place))
             || yields_to_tallies(share)
-                && outlook.scanned_cells().any(|slot| has_stuck_tally(slot, time, false, timing))
+                && outlook.scanned_cells().any(|slot| has_stuck_tally(slot, time, false, insists, timing))
         {
             return Err(None);
         }

@@ -1,0 +1,40 @@
+//! Choosing how to ask for a page, so that a comparison gets through and ends whatever the writers do.
+
+use std::collections::VecDeque;
+
+use tessera_model::{Instant, Span};
+
+use crate::agreement::has_witnesses;
+use crate::comparer::Manner;
+use crate::context::Context;
+
+const UNJUDGED_MAX: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Manners {
+    /// The pages that have come to nothing, and when each first did.
+    unjudged: VecDeque<(Span, Instant)>,
+}
+
+impl Manners {
+    /// Pages come from both ends, so that one of them passes the place where rows are appended.
+    ///
+    /// It insists only so long after a refusal that an add which was in doubt then is known to be stuck, and is not waited for.
+    pub fn choose(&self, context: &mut Context, span: &Span) -> Manner {
+        if !has_witnesses(&context.map) {
+            return Manner::default();
+        }
+        let is_ripe = |since: Instant| context.now() - since >= context.timing.queue_wait();
+        let insists = self.unjudged.iter().any(|(page, since)| page.overlaps(span) && is_ripe(*since));
+        Manner { is_from_the_end: context.random.bool(), insists }
+    }
+
+    pub fn note(&mut self, now: Instant, page: &Span, is_judged: bool) {
+        if is_judged {
+            self.unjudged.retain(|(other, _)| !other.overlaps(page));
+        } else if !self.unjudged.iter().any(|(other, _)| other.overlaps(page)) {
+            self.unjudged.truncate(UNJUDGED_MAX - 1);
+            self.unjudged.push_front((page.clone(), now));
+        }
+    }
+}

@@ -9,3 +9,4 @@ mod learn;
 mod read;
 mod reshape;
 mod start;
+mod testify;

@@ -78,6 +78,10 @@ impl Voter<'_> {
                 (id, Some(at))
             }
             Fact::Checked(id, check) => {
+                records.restore_check(id, check.into());
+                (id, None)
+            }
+            Fact::WidelyChecked(id, check) => {
                 records.restore_check(id, check);
                 (id, None)
             }

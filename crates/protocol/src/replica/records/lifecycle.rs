@@ -134,7 +134,10 @@ impl Records {
     ) {
         let at = effect.at;
         let record = &mut self[id];
-        record.check = record.share().map(|share| Check::of_effect(share, &effect)).unwrap_or_default();
+        record.check = record
+            .share()
+            .map(|share| Check::of_effect(share, &effect).fit(&context.map, share))
+            .unwrap_or_default();
         record.note_applied(context, Applied::Evaluated(effect, None));
         self.on_applied(context, id, at);
     }

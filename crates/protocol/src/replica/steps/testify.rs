@@ -1,0 +1,55 @@
+//! W9: a replica that is too far behind to evaluate a disputed attempt may still settle the dispute by its old rows.
+//!
+//! It needs a copy, and nobody gives one while the dispute is open. Its rows count only if both parties have read just
+//! those versions. Otherwise it could side with a replica that has lost a later write.
+
+use crate::check::Check;
+use crate::context::Context;
+use crate::dispute::Dispute;
+use crate::format::message::{Message, ToShare};
+use crate::replica::Replica;
+
+impl Replica {
+    /// The dispute that its old rows might settle.
+    fn dispute_for_old_rows(&self, context: &Context) -> Option<&Dispute> {
+        let dispute = self.disputes.awaiting(context.me)?;
+        let is_fit = !self.is_current()
+            && self.has_a_say()
+            && !self.is_secondhand()
+            && self.group.is_open(dispute.id.generation)
+            && dispute.witnesses(&self.group.range).contains(&context.me);
+        (is_fit && dispute.shared_versions().is_some()).then_some(dispute)
+    }
+
+    pub(super) fn ask_for_disputed_body(&self, context: &mut Context) {
+        if let Some(&Dispute { id, ref checks, .. }) = self.dispute_for_old_rows(context)
+            && self.records.get(id).is_none_or(|record| record.share().is_none())
+        {
+            for &party in checks.keys() {
+                context.send(party, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));
+            }
+        }
+    }
+
+    pub(in crate::replica) fn testify(&mut self, context: &mut Context) {
+        let Some(mut dispute) = self.dispute_for_old_rows(context).cloned() else { return };
+        let Some(ours) = self.check_old_rows(context, &dispute) else { return };
+        if dispute.checks.values().flatten().any(|&theirs| Check { effect: 0, ..theirs } == ours) {
+            dispute.checks.insert(context.me, Some(ours));
+            let now = context.now();
+            self.change_disputes(context, |disputes| disputes.merge(&dispute, now));
+        }
+    }
+
+    /// `None` until it has the body, and the rows are loaded.
+    fn check_old_rows(&mut self, context: &mut Context, dispute: &Dispute) -> Option<Check> {
+        let before = self.own_before(context);
+        let Self { group, records, executor, catch_up, .. } = self;
+        let (share, work) = records.unfinished_mut(dispute.id)?.pending_mut()?;
+        let cells = || share.body.cells().map(|(cell, _)| cell);
+        let is_loaded = before > Default::default()
+            && !cells().any(|cell| catch_up.has_hole_at(cell.key()))
+            && executor.fetch(context, group.id(), cells());
+        is_loaded.then(|| work.execution.check_old_rows(&context.slots, share, before))?
+    }
+}

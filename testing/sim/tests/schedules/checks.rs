@@ -148,7 +148,8 @@ fn a_replica_does_not_take_a_fellows_ruling_on_an_attempt_of_one_range() {
 fn lists_that_are_lost_are_sent_again() {
     let mut cluster = with_90_on(1);
     let loss = cluster.discard_messages(|parcel, message| {
-        [parcel.from.0, parcel.to.0].contains(&1) && matches!(message, Message::Range(_, ToRange::Checks(_)))
+        [parcel.from.0, parcel.to.0].contains(&1)
+            && matches!(message, Message::Range(_, ToRange::WideChecks(_)))
     });
     pay(&mut cluster, Operation::Add, 7, NEAR, 1);
     cluster.run_for(ms(900));
@@ -176,7 +177,7 @@ fn replicas_whose_links_stall_and_lose_nothing_still_compare() {
         let mut cluster = with_90_on(wrong);
         pay(&mut cluster, Operation::Add, 7, NEAR, 1);
         let stall =
-            cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::Checks(_))));
+            cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::WideChecks(_))));
         cluster.run_for(ms(4000));
         cluster.lift(stall);
         assert_repaired(&mut cluster, "9");
@@ -334,7 +335,8 @@ fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
     cluster.cut(&[3], &[2]);
     cluster.start(3);
     cluster.run_for(FORGETTING * 2);
-    assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "10");
+    // The block leaves the payment out, so 3 evaluates it on its own row. The wrong effect would leave 89.
+    assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "9");
 }
 
 /// Node 3 lacks only the body. The others reach a floor over the overdraft before they can compare it.
@@ -346,7 +348,9 @@ fn a_replica_that_lacks_a_body_replays_no_effect_that_nobody_has_seconded() {
             let (from, to) = (parcel.from.0, parcel.to.0);
             match message {
                 Message::Share(_, ToShare::PreAccept(_) | ToShare::Body(_)) => to == 3,
-                Message::Range(_, ToRange::Checks(_)) => from + to == 3 || from == 3 - wrong && !hears_both,
+                Message::Range(_, ToRange::WideChecks(_)) => {
+                    from + to == 3 || from == 3 - wrong && !hears_both
+                }
                 _ => false,
             }
         });

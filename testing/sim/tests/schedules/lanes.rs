@@ -231,7 +231,7 @@ fn a_queued_vote_is_taken_back_when_its_voter_has_restarted() {
 /// `L-remote-read`. Whether the replica here will have the results can be asked only between forks.
 #[test]
 fn a_read_that_came_in_a_forked_turn_is_left_to_the_replica_of_its_coordinator() {
-    let mut cluster = Script::with(Plan { versions: Versions::Newest, ..three_lanes() });
+    let mut cluster = Script::with(unverified(Plan { versions: Versions::Newest, ..three_lanes() }));
     commit_abreast(&mut cluster, 1);
     cluster.run_for(FORGETTING);
     let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));

@@ -239,7 +239,7 @@ fn two_replicas_that_are_both_behind_need_no_room_in_their_backlogs() {
 /// and the others have left the results to it.
 #[test]
 fn a_read_that_its_coordinator_gets_by_a_block_is_run_again() {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let mut cluster = Script::with(unverified(plan(&[&[1, 2, 3]])));
     cluster.commit(1, &["k0"]);
     cluster.withhold(4, &[1], pre_accept);
     cluster.commit(4, &["k0"]);

@@ -146,7 +146,8 @@ fn the_voters_of_a_range_share_its_comparison() {
 
 #[test]
 fn a_wrong_balance_that_only_takes_quiet_adds_is_found_by_the_comparison_of_hot_keys() {
-    for (compare_hot, outvoted) in [(PERIOD, 0), (ms(1000), 1)] {
+    // The slower adds have a read refused, unless it insists.
+    for (compare_hot, delay, outvoted) in [(PERIOD, 15, 0), (ms(1000), 15, 1), (ms(1000), 40, 1)] {
         let mut plan = Plan { tallies: true, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) };
         plan.timing.compare_hot = compare_hot;
         let mut cluster = Script::with(plan);
@@ -165,8 +166,8 @@ fn a_wrong_balance_that_only_takes_quiet_adds_is_found_by_the_comparison_of_hot_
         restart(&mut cluster, &[2]);
         cluster.plant(2, "k0", Some("900"));
         // Each add that waits for the other range is passed by one that does not, so W1 can compare no sum.
-        (4..=6).for_each(|machine| cluster.delay(machine, ms(15)));
-        pay(&mut cluster, 400);
+        (4..=6).for_each(|machine| cluster.delay(machine, ms(delay)));
+        pay(&mut cluster, if delay > 15 { 800 } else { 400 });
         assert_eq!(cluster.count(Event::HotKeyCompared).min(1), outvoted);
         assert_eq!(cluster.count(Event::Outvoted), outvoted);
     }

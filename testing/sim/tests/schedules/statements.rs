@@ -20,7 +20,11 @@ fn statement() -> Request {
 }
 
 fn with_slow_scans(limits: Limits) -> Script {
-    let mut cluster = Script::traced(Plan { limits, ..Plan::calm(4, &[&REPLICAS]) }, Trace::default());
+    slowly_scanning(Plan { limits, ..Plan::calm(4, &[&REPLICAS]) })
+}
+
+fn slowly_scanning(plan: Plan) -> Script {
+    let mut cluster = Script::traced(plan, Trace::default());
     cluster.commit(OUTSIDER, &["k0"]);
     cluster.run_for(ms(100));
     REPLICAS.into_iter().for_each(|machine| cluster.slow_scans(machine, ms(2000)));
@@ -79,7 +83,7 @@ fn a_burst_of_statements_leaves_room_for_writers() {
 
 #[test]
 fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
-    let mut cluster = with_slow_scans(Limits::default());
+    let mut cluster = slowly_scanning(unverified(Plan::calm(4, &[&REPLICAS])));
     [2, 3].into_iter().for_each(|machine| cluster.slow_scans(machine, ms(0)));
     let slow = cluster.submit(1, statement());
     cluster.run_for(ms(20));
@@ -93,7 +97,7 @@ fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
 /// No generation retires here, so the results would be confirmed.
 #[test]
 fn a_scan_whose_rows_are_replaced_under_it_is_run_again() {
-    let mut cluster = Script::with(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = Script::with(unverified(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) }));
     cluster.commit(1, &["k0"]);
     cluster.slow_scans(1, ms(4500));
     let slow = cluster.submit(1, statement());

@@ -23,7 +23,7 @@ impl Replica {
 
     pub(super) fn ask_for_disputed_body(&self, context: &mut Context) {
         if let Some(&Dispute { id, ref checks, .. }) = self.dispute_for_old_rows(context)
-            && self.records.get(id).is_none_or(|record| record.share().is_none())
+            && self.records.view(&context.journal, id).is_none_or(|record| record.share().is_none())
         {
             for &party in checks.keys() {
                 context.send(party, Message::Share(id, ToShare::Ask { asker: id.generation, body: true }));

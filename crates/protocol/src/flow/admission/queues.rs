@@ -66,7 +66,10 @@ fn has_stuck_tally(slot: &Slot, time: Timestamp, writes: bool, insists: bool, ti
 /// A comparison that has been refused before comes as an attempt that only reads, and yet cannot be withdrawn. A steady
 /// stream of slow adds would otherwise keep its key from ever being compared.
 pub(crate) fn insists(map: &Map, share: &Share) -> bool {
-    !share.read_only && share.body.only_reads() && map.version_at(share.epoch) >= ClusterVersion::V9
+    !share.read_only
+        && !share.body.is_bundle()
+        && share.body.only_reads()
+        && map.version_at(share.epoch) >= ClusterVersion::V9
 }
 
 /// A scan over several ranges does not. While any link is bad, some tally in its span is always late, so it would starve.

@@ -57,28 +57,33 @@ enum State {
 
 /// The timestamps that voters are known to have durably witnessed for one attempt.
 #[derive(Default)]
-pub(super) struct Witnesses(SmallVec<[(NodeId, Timestamp); 3]>);
+pub(super) struct Witnesses(SmallVec<[Witness; 3]>);
+
+/// Every record has room for three.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(4))]
+struct Witness(NodeId, Timestamp);
 
 impl Witnesses {
     /// Whether the replica has a record of everything that may be ordered before this timestamp.
     pub fn certify(&self, electorate: &Electorate, at: Timestamp) -> bool {
         let has_witnessed =
-            |node| self.0.iter().any(|&(witness, witnessed)| witness == node && witnessed >= at);
+            |node| self.0.iter().any(|&Witness(witness, witnessed)| witness == node && witnessed >= at);
         electorate.quorum(has_witnessed)
     }
 
     pub fn include(&self, node: NodeId) -> bool {
-        self.0.iter().any(|(witness, _)| *witness == node)
+        self.0.iter().any(|witness| witness.0 == node)
     }
 
     pub fn discount(&mut self, node: NodeId) {
-        self.0.retain(|(witness, _)| *witness != node);
+        self.0.retain(|witness| witness.0 != node);
     }
 
     fn add(&mut self, node: NodeId, at: Timestamp) {
-        match self.0.iter_mut().find(|(witness, _)| *witness == node) {
-            Some((_, witnessed)) => *witnessed = at.max(*witnessed),
-            None => self.0.push((node, at)),
+        match self.0.iter_mut().find(|witness| witness.0 == node) {
+            Some(witness) => witness.1 = at.max(witness.1),
+            None => self.0.push(Witness(node, at)),
         }
     }
 }

@@ -141,7 +141,6 @@ fn a_node_that_replays_leaves_new_attempts_to_the_others() {
     loaded.finish();
 }
 
-/// The answer then waits until it has caught up, and can second the other replica (W7).
 #[test]
 fn a_node_that_replays_votes_as_soon_as_it_is_needed() {
     let mut loaded = Loaded::new();
@@ -150,14 +149,9 @@ fn a_node_that_replays_votes_as_soon_as_it_is_needed() {
     loaded.cluster.run_for(ms(30));
     let behind =
         loaded.cluster.report(3).ranges.into_iter().find(|range| range.condition == Condition::Behind);
-    let key = format!("k{:02}", behind.unwrap().range.0 - 1);
-    let call = loaded.cluster.append(1, &[&key]);
-    let id = loaded.cluster.request(call).id().cloned().unwrap();
-    let before = loaded.cluster.stored_value(1, &key);
-    loaded.cluster.run_for(ms(79));
-    assert!(loaded.cluster.stores_outcome(1, &id) && loaded.cluster.stored_value(1, &key) != before);
+    let call = loaded.cluster.append(1, &[&format!("k{:02}", behind.unwrap().range.0 - 1)]);
+    assert!(loaded.cluster.await_wait(call) < ms(80) && loaded.cluster.await_reply(call).is_ok());
     loaded.cluster.delay(3, Duration::ZERO);
-    assert!(loaded.cluster.await_reply(call).is_ok());
     loaded.finish();
 }
 

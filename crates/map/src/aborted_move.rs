@@ -15,6 +15,9 @@ pub enum Cause {
     NoRoom,
     #[strum(to_string = "could not be fed faster than the range is written to")]
     TooSlow,
+    /// From cluster version 9 on.
+    #[strum(to_string = "cannot take it while its replicas differ")]
+    Disputed,
 }
 
 /// What has gone wrong since the range last came to rest. Each node is tried once in a round.

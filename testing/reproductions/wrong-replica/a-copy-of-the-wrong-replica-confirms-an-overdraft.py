@@ -6,6 +6,7 @@ what it has. (One range would do. There are eight since a copy's source is drawn
 With STORY=split no disk is lost. The other node is only stopped for some seconds, and the ranges are split meanwhile.
 
 What must happen: one wrong replica makes no money (docs/promises.md, promise 12; README.md). No overdraft is confirmed.
+Beside a lost disk nothing shows which of two replicas is right, so a range may halt until an operator keeps the sound one.
 
 What happens: about half the copies come from the wrong replica. The two then second each other, the overdraft is answered
 COMMITTED, and the only sound replica is outvoted. `Vetting::next` in crates/protocol/src/replica/catch_up/vetting.rs compares
@@ -31,13 +32,14 @@ def story():
     cluster.open_accounts("n1", dict.fromkeys(PAYERS, RIGHT), {PAYEE: 0})
     cluster.plant("n1", PAYERS, RIGHT, WRONG)
     cluster.stop("n3")
-    if CONTROL:
+    loses_a_disk = not CONTROL and os.environ.get("STORY") != "split"
+    if loses_a_disk:
+        shutil.rmtree(cluster.folder / "n3")
+    elif CONTROL:
         time.sleep(FORGETTING)
-    elif os.environ.get("STORY") == "split":
+    else:
         for payer in PAYERS:
             cluster.must("range", "split", payer[0] + "/m")
-    else:
-        shutil.rmtree(cluster.folder / "n3")
     cluster.start("n3")
 
     def is_whole():
@@ -61,11 +63,20 @@ def story():
     print(
         "answers:", told, "\noutvoted:", sorted(node for it in cluster.disputes("n3") for node in it.outvoted)
     )
-    balances = [cluster.get("n2", key) for key in [*PAYERS, PAYEE]]
+
+    def keep_the_sound_replica_and_read():
+        for it in getattr(cluster.report("n2"), "ranges", ()):
+            if it.condition == admin_pb2.CONDITION_DISPUTED and loses_a_disk:
+                cluster.run("range", "resume", it.range, "--keep", "n2")
+        balances = [cluster.get("n2", key) for key in [*PAYERS, PAYEE]]
+        return all(type(balance) is int for balance in balances) and balances
+
+    balances = until(120, keep_the_sound_replica_and_read, 1)
     print("balances:", balances, "\n`tessera check` ends with", cluster.run("check").returncode)
-    need(type(balances[-1]) is int, "the payee's balance cannot be read")
+    if not balances:
+        return False, "the balances cannot be read"
     return (
-        "COMMITTED" not in told and balances[-1] == 0,
+        "COMMITTED" not in told and balances == [RIGHT] * len(PAYERS) + [0],
         f"{told.count('COMMITTED')} of {len(told)} overdrafts were confirmed, and the payee has {balances[-1]}",
     )
 

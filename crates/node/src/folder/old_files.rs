@@ -66,7 +66,9 @@ impl DataFolder {
             |disk: &PathBuf| fs::read_to_string(disk.join(LABEL)).is_ok_and(|theirs| theirs == label);
         let store = Halves::under(&self.path.join("current"), &self.owner).store;
         let disks = disks.filter(|disk| is_ours(disk) && noted.iter().all(|(place, _)| place != disk));
-        disks.chain(tessera_store::damaged_files(&store)).collect()
+        // Other nodes do not hold rows that were outvoted, so only an operator may let those go.
+        let damaged = tessera_store::damaged_files(&store).into_iter();
+        disks.chain(damaged.filter(|place| !tessera_store::has_outvoted_rows(place))).collect()
     }
 }
 
@@ -97,6 +99,7 @@ mod tests {
         });
         let damaged = folder.current().unwrap().store.join("damaged/1-rows-v2");
         fs::create_dir_all(&damaged).unwrap();
+        fs::create_dir(damaged.with_file_name("outvoted-7")).unwrap();
 
         let places = folder.give_up_old_files("ours");
         assert_eq!((&places, folder.exposed()), (&vec![ours, damaged], vec![]));

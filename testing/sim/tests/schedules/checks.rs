@@ -15,7 +15,11 @@ const FAR: &str = "k1/payee";
 
 /// The payer has 10, and the payees nothing.
 fn bank() -> Script {
-    let mut cluster = unattended(&[&[1, 2, 3], &[4, 5, 6]]);
+    bank_with(unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]))
+}
+
+fn bank_with(plan: Plan) -> Script {
+    let mut cluster = Script::with(plan);
     let open = |(key, value)| Operation::Put(Key::new(key), Value::new(value));
     let call = cluster.write(1, vec![], [(PAYER, "10"), (NEAR, "0"), (FAR, "0")].map(open).into());
     assert_eq!(verdict(&mut cluster, call), Some(Verdict::Committed));
@@ -146,16 +150,19 @@ fn a_replica_does_not_take_a_fellows_ruling_on_an_attempt_of_one_range() {
 
 #[test]
 fn lists_that_are_lost_are_sent_again() {
-    let mut cluster = with_90_on(1);
-    let loss = cluster.discard_messages(|parcel, message| {
-        [parcel.from.0, parcel.to.0].contains(&1)
-            && matches!(message, Message::Range(_, ToRange::WideChecks(_)))
-    });
-    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
-    cluster.run_for(ms(900));
-    assert_eq!(cluster.count(Event::ChecksDiffer), 0);
-    cluster.lift(loss);
-    assert_repaired(&mut cluster, "9");
+    for versions in LAST_TWO {
+        let mut cluster = bank_with(Plan { versions, ..unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        cluster.plant(1, PAYER, Some("90"));
+        let loss = cluster.discard_messages(|parcel, message| {
+            [parcel.from.0, parcel.to.0].contains(&1)
+                && matches!(message, Message::Range(_, ToRange::Checks(_) | ToRange::WideChecks(_)))
+        });
+        pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+        cluster.run_for(ms(900));
+        assert_eq!(cluster.count(Event::ChecksDiffer), 0);
+        cluster.lift(loss);
+        assert_repaired(&mut cluster, "9");
+    }
 }
 
 /// The sound replicas hear nothing of node 1 when they reach their floors, and it then forgets on their reports.
@@ -176,8 +183,9 @@ fn replicas_whose_links_stall_and_lose_nothing_still_compare() {
     for wrong in 1..=3 {
         let mut cluster = with_90_on(wrong);
         pay(&mut cluster, Operation::Add, 7, NEAR, 1);
-        let stall =
-            cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::WideChecks(_))));
+        let stall = cluster.hold_messages(|_, message| {
+            matches!(message, Message::Range(_, ToRange::Checks(_) | ToRange::WideChecks(_)))
+        });
         cluster.run_for(ms(4000));
         cluster.lift(stall);
         assert_repaired(&mut cluster, "9");
@@ -320,23 +328,27 @@ fn a_straggler_does_not_replay_a_wrong_effect_that_is_unfinished() {
 /// Node 2 gets the payee's part only after node 1 has put its wrong effect into a block.
 #[test]
 fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
-    let mut cluster = with_90_on(1);
-    cluster.kill(3);
-    cluster.run_for(ms(1000));
-    let delay = cluster.discard_messages(|parcel, message| {
-        parcel.to.0 == 2 && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
-    });
-    pay(&mut cluster, Operation::Add, 7, FAR, 1);
-    cluster.run_for(ms(10));
-    cluster.commit(7, &["k0"]);
-    cluster.run_until(|cluster| cluster.report(1).counters.get(Event::BlockSpilled) > 0);
-    cluster.lift(delay);
-    cluster.run_until(|cluster| condition(cluster, 1) == Condition::Disputed);
-    cluster.cut(&[3], &[2]);
-    cluster.start(3);
-    cluster.run_for(FORGETTING * 2);
-    // The block leaves the payment out, so 3 evaluates it on its own row. The wrong effect would leave 89.
-    assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "9");
+    // From version 9 on the block leaves the payment out, so 3 evaluates it on its own row. The wrong effect would leave 89.
+    for (versions, balance) in LAST_TWO.into_iter().zip(["10", "9"]) {
+        let mut cluster = bank_with(Plan { versions, ..unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        cluster.plant(1, PAYER, Some("90"));
+        cluster.kill(3);
+        cluster.run_for(ms(1000));
+        let delay = cluster.discard_messages(|parcel, message| {
+            parcel.to.0 == 2
+                && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
+        });
+        pay(&mut cluster, Operation::Add, 7, FAR, 1);
+        cluster.run_for(ms(10));
+        cluster.commit(7, &["k0"]);
+        cluster.run_until(|cluster| cluster.report(1).counters.get(Event::BlockSpilled) > 0);
+        cluster.lift(delay);
+        cluster.run_until(|cluster| condition(cluster, 1) == Condition::Disputed);
+        cluster.cut(&[3], &[2]);
+        cluster.start(3);
+        cluster.run_for(FORGETTING * 2);
+        assert_eq!(cluster.stored_value(3, PAYER).unwrap(), balance);
+    }
 }
 
 /// Node 3 lacks only the body. The others reach a floor over the overdraft before they can compare it.
@@ -348,7 +360,7 @@ fn a_replica_that_lacks_a_body_replays_no_effect_that_nobody_has_seconded() {
             let (from, to) = (parcel.from.0, parcel.to.0);
             match message {
                 Message::Share(_, ToShare::PreAccept(_) | ToShare::Body(_)) => to == 3,
-                Message::Range(_, ToRange::WideChecks(_)) => {
+                Message::Range(_, ToRange::Checks(_) | ToRange::WideChecks(_)) => {
                     from + to == 3 || from == 3 - wrong && !hears_both
                 }
                 _ => false,

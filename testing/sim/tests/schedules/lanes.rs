@@ -231,15 +231,18 @@ fn a_queued_vote_is_taken_back_when_its_voter_has_restarted() {
 /// `L-remote-read`. Whether the replica here will have the results can be asked only between forks.
 #[test]
 fn a_read_that_came_in_a_forked_turn_is_left_to_the_replica_of_its_coordinator() {
-    let mut cluster = Script::with(unverified(Plan { versions: Versions::Newest, ..three_lanes() }));
-    commit_abreast(&mut cluster, 1);
-    cluster.run_for(FORGETTING);
-    let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));
-    let read = cluster.get(1, &LISTS);
-    assert!(cluster.await_reply(read).is_ok());
-    cluster.run_for(ms(100));
-    assert_eq!(results.get(), 0);
-    cluster.finish();
+    for verifies_all_writes in [false, true] {
+        let mut cluster =
+            Script::with(Plan { verifies_all_writes, versions: Versions::Newest, ..three_lanes() });
+        commit_abreast(&mut cluster, 1);
+        cluster.run_for(FORGETTING);
+        let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));
+        let read = cluster.get(1, &LISTS);
+        assert!(cluster.await_reply(read).is_ok());
+        cluster.run_for(ms(100));
+        assert_eq!(results.get() > 0, verifies_all_writes);
+        cluster.finish();
+    }
 }
 
 /// `L-deaf-recovery`.

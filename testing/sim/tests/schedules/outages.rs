@@ -141,18 +141,35 @@ fn a_node_that_replays_leaves_new_attempts_to_the_others() {
     loaded.finish();
 }
 
-#[test]
-fn a_node_that_replays_votes_as_soon_as_it_is_needed() {
-    let mut loaded = Loaded::new();
+/// How long a write takes in a range that 3 is replaying, just after 2 has died.
+fn wait_beside_a_replay(change: impl FnOnce(&mut Plan)) -> Duration {
+    let mut loaded = Loaded::with(change);
     begin_replay(&mut loaded);
     loaded.cluster.kill(2);
     loaded.cluster.run_for(ms(30));
     let behind =
         loaded.cluster.report(3).ranges.into_iter().find(|range| range.condition == Condition::Behind);
     let call = loaded.cluster.append(1, &[&format!("k{:02}", behind.unwrap().range.0 - 1)]);
-    assert!(loaded.cluster.await_wait(call) < ms(80) && loaded.cluster.await_reply(call).is_ok());
+    let wait = loaded.cluster.await_wait(call);
+    assert!(loaded.cluster.await_reply(call).is_ok());
     loaded.cluster.delay(3, Duration::ZERO);
     loaded.finish();
+    wait
+}
+
+#[test]
+fn a_node_that_replays_votes_as_soon_as_it_is_needed() {
+    assert!(wait_beside_a_replay(|plan| plan.versions = Versions::Previous) < ms(80));
+    assert!(wait_beside_a_replay(|plan| plan.verifies_all_writes = false) < ms(80));
+    // The rest of the replay takes 75 ms. A write that 3 had passed over would take 400 ms.
+    assert!(wait_beside_a_replay(|_| {}) < ms(125));
+}
+
+/// A stated cost. The answer waits until the node has caught up, and can bear the other replica out (W7).
+#[test]
+#[should_panic(expected = "the answer waits for the replay")]
+fn a_write_is_answered_at_once_while_one_replica_is_dead_and_another_replays() {
+    assert!(wait_beside_a_replay(|_| {}) < ms(80), "the answer waits for the replay");
 }
 
 #[test]

@@ -239,14 +239,17 @@ fn two_replicas_that_are_both_behind_need_no_room_in_their_backlogs() {
 /// and the others have left the results to it.
 #[test]
 fn a_read_that_its_coordinator_gets_by_a_block_is_run_again() {
-    let mut cluster = Script::with(unverified(plan(&[&[1, 2, 3]])));
-    cluster.commit(1, &["k0"]);
-    cluster.withhold(4, &[1], pre_accept);
-    cluster.commit(4, &["k0"]);
-    let call = cluster.get(1, &["k0", "k0.1"]);
-    assert!(matches!(cluster.await_reply(call), Ok(Answer::Ran { .. })));
-    assert!(cluster.count(Event::BlockReplayed) > 0);
-    cluster.finish();
+    for verifies_all_writes in [false, true] {
+        let mut cluster = Script::with(Plan { verifies_all_writes, ..plan(&[&[1, 2, 3]]) });
+        cluster.commit(1, &["k0"]);
+        cluster.withhold(4, &[1], pre_accept);
+        cluster.commit(4, &["k0"]);
+        let call = cluster.get(1, &["k0", "k0.1"]);
+        assert!(matches!(cluster.await_reply(call), Ok(Answer::Ran { .. })));
+        // A read that needs two replicas has its answer from the others.
+        assert!(verifies_all_writes || cluster.count(Event::BlockReplayed) > 0);
+        cluster.finish();
+    }
 }
 
 #[test]

@@ -489,3 +489,31 @@ fn an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_dis
     cluster.run_for(ms(10_000));
     assert!(is_refused(&mut cluster, 2) || cluster.read(2, "k0") == "1,2,", "a write is lost");
 }
+
+/// Seed 86 of `scattered_damage.rs` came to this: two of five are back on their own folders, and a third is dead.
+#[test]
+fn two_lost_disks_that_return_after_a_power_cut_wait_for_each_other_beside_a_dead_replica() {
+    for versions in LAST_TWO {
+        let mut plan = Plan { versions, ..Plan::unattended(5, &[&[1, 2, 3, 4, 5]]) };
+        plan.layout.last_mut().unwrap().1 = (1..=5).map(NodeId).collect();
+        let mut cluster = Script::with(plan);
+        cluster.commit(1, &["k0"]);
+        cluster.discard_messages(|_, message| asks_for_help(message));
+        for machine in [1, 2] {
+            cluster.kill(machine);
+            cluster.back_up(machine);
+            cluster.swap_in_empty_disk(machine);
+            cluster.start(machine);
+            cluster.run_until(|cluster| cluster.report(machine).id.is_some());
+        }
+        [1, 2, 5].into_iter().for_each(|machine| cluster.crash(machine));
+        for machine in [1, 2] {
+            cluster.swap_disks(machine);
+            cluster.start(machine);
+            cluster.run_for(ms(10_000));
+        }
+        for (machine, other) in [(1, 2), (2, 1)] {
+            assert!(replica(&cluster, machine).unwrap().awaited.contains(&NodeId(other)));
+        }
+    }
+}

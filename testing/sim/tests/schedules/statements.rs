@@ -83,32 +83,39 @@ fn a_burst_of_statements_leaves_room_for_writers() {
 
 #[test]
 fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
-    let mut cluster = slowly_scanning(unverified(Plan::calm(4, &[&REPLICAS])));
-    [2, 3].into_iter().for_each(|machine| cluster.slow_scans(machine, ms(0)));
-    let slow = cluster.submit(1, statement());
-    cluster.run_for(ms(20));
-    cluster.begin_move(2, 1, 1, OUTSIDER);
-    let Ok(Answer::Ran { results, .. }) = cluster.await_reply(slow) else { panic!("it did not run") };
-    assert_eq!(results[0].entries.len(), 1);
-    assert_eq!(cluster.count(Event::Retried), 1);
-    cluster.finish();
+    for verifies_all_writes in [false, true] {
+        let mut cluster = slowly_scanning(Plan { verifies_all_writes, ..Plan::calm(4, &[&REPLICAS]) });
+        [2, 3].into_iter().for_each(|machine| cluster.slow_scans(machine, ms(0)));
+        let slow = cluster.submit(1, statement());
+        cluster.run_for(ms(20));
+        cluster.begin_move(2, 1, 1, OUTSIDER);
+        let Ok(Answer::Ran { results, .. }) = cluster.await_reply(slow) else { panic!("it did not run") };
+        assert_eq!(results[0].entries.len(), 1);
+        // A scan that needs two replicas has its answer from the others.
+        assert_eq!(cluster.count(Event::Retried), u64::from(!verifies_all_writes));
+        cluster.finish();
+    }
 }
 
 /// No generation retires here, so the results would be confirmed.
 #[test]
 fn a_scan_whose_rows_are_replaced_under_it_is_run_again() {
-    let mut cluster = Script::with(unverified(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) }));
-    cluster.commit(1, &["k0"]);
-    cluster.slow_scans(1, ms(4500));
-    let slow = cluster.submit(1, statement());
-    cluster.run_for(ms(20));
-    cluster.slow_scans(1, ms(0));
-    let away = cluster.cut(&[1], &[2, 3]);
-    cluster.commit(2, &["k0"]);
-    cluster.run_for(FORGETTING);
-    cluster.lift(away);
-    let Ok(Answer::Ran { results, .. }) = cluster.await_reply(slow) else { panic!("it did not run") };
-    assert_eq!(results[0].entries.len(), 1);
-    assert_eq!([Event::CopyInstalled, Event::Retried].map(|event| cluster.count(event)), [1, 1]);
-    cluster.finish();
+    for verifies_all_writes in [false, true] {
+        let mut cluster = Script::with(Plan { verifies_all_writes, backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
+        cluster.commit(1, &["k0"]);
+        cluster.slow_scans(1, ms(4500));
+        let slow = cluster.submit(1, statement());
+        cluster.run_for(ms(20));
+        cluster.slow_scans(1, ms(0));
+        let away = cluster.cut(&[1], &[2, 3]);
+        cluster.commit(2, &["k0"]);
+        cluster.run_for(FORGETTING);
+        cluster.lift(away);
+        let Ok(Answer::Ran { results, .. }) = cluster.await_reply(slow) else { panic!("it did not run") };
+        assert_eq!(results[0].entries.len(), 1);
+        if !verifies_all_writes {
+            assert_eq!([Event::CopyInstalled, Event::Retried].map(|event| cluster.count(event)), [1, 1]);
+        }
+        cluster.finish();
+    }
 }

@@ -20,10 +20,11 @@ use std::time::Duration;
 
 use tessera_model::{Instant, NodeId, Position, RangeId};
 
-use crate::Limits;
+use crate::check::Digest;
 use crate::context::{Context, Timer};
 use crate::format::attempt::{Route, ShareId};
-use crate::format::message::Message;
+use crate::format::message::{Message, ToProposer};
+use crate::{Limits, agreement};
 
 /// So many peers may have as many results waiting as they can.
 const FULL_BACKLOGS_MAX: usize = 8;
@@ -194,7 +195,20 @@ impl Context {
             unsent.results.push_back(Waiting { id, message, bytes, since });
             unsent.bytes += bytes;
             context.send_waiting_results(to);
+            context.send_digest_of_last(to);
         });
+    }
+
+    /// A coordinator that has these rows from another replica can then answer, and withdraw them. A flood of large reads
+    /// would otherwise go at the pace of the links, and keep every other large read waiting.
+    fn send_digest_of_last(&mut self, to: NodeId) {
+        let last = self.burden.unsent.get(&to).and_then(|unsent| unsent.results.back());
+        if let Some(Waiting { message: Message::Evaluated(id, part, results), .. }) = last
+            && agreement::verifies_reads(&self.map)
+        {
+            let digest = Message::Proposer(*id, ToProposer::Digest(Box::new(Digest::of(part, results))));
+            self.send(to, digest);
+        }
     }
 
     /// Those whose calls have ended by now are dropped.

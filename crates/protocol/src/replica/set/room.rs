@@ -49,9 +49,11 @@ impl Replicas {
 
 impl Replica {
     /// It needs a copy, for which there is lastingly no room beside its rows. A learner is turned back instead.
+    /// Rows that are outvoted may be the only right ones, so just an operator may let them go.
     fn is_in_its_own_way(&self, context: &Context) -> bool {
         self.standing.is_vouched()
             && !self.is_current()
+            && !self.catch_up.is_outvoted()
             && self.catch_up.lacks_room_beside_its_rows()
             && self.group.range.learner() != Some(context.me)
     }

@@ -170,7 +170,7 @@ fn a_range_that_is_resumed_leaves_a_gap() {
     cluster.lift(apart);
     cluster.run_for(FORGETTING);
     // The replacement of 2 has the two compared, and they do differ.
-    [1, 2, 3].into_iter().for_each(|machine| cluster.expect_to_differ(machine));
+    [1, 3].into_iter().for_each(|machine| cluster.expect_to_differ(machine));
     cluster.overrule(3, Overrule::Resume(RangeId(1)));
     let resumed_at = cluster.true_time();
     cluster.run_for(TICK * 10);

@@ -4,10 +4,10 @@ use tessera_map::SettingsChange;
 
 use super::*;
 
-/// The replicas were 1, 2 and 3. Returns how many were outvoted before the row was used.
-fn makes_no_money(change: impl Fn(&mut Script)) -> u64 {
-    let play = |wrong| {
-        let mut cluster = with_a_wrong_balance_on(wrong);
+/// The replicas were 1, 2 and 3. Returns how many were outvoted before the row was used, at either version.
+fn makes_no_money(change: impl Fn(&mut Script)) -> [u64; 2] {
+    let play = |versions, wrong| {
+        let mut cluster = with_a_wrong_balance_at(versions, wrong);
         (1..=OPERATOR).for_each(|machine| cluster.expect_to_differ(machine));
         // The wrong row is not on the first page.
         for batch in 0..12 {
@@ -29,13 +29,13 @@ fn makes_no_money(change: impl Fn(&mut Script)) -> u64 {
         assert_eq!(pay(&mut cluster, 11, PAYEE, 50), DECLINED, "a copy has seconded its source");
         outvoted
     };
-    (1..=3).map(play).sum()
+    LAST_TWO.map(|versions| (1..=3).map(|wrong| play(versions, wrong)).sum())
 }
 
 #[test]
 fn a_move_or_a_split_makes_no_money_and_compares_nothing() {
-    assert_eq!(makes_no_money(|cluster| move_range(cluster, 1, 3, 7)), 0);
-    assert_eq!(makes_no_money(|cluster| cluster.propose(OPERATOR, Change::Split(Key::new("k0/a")))), 0);
+    assert_eq!(makes_no_money(|cluster| move_range(cluster, 1, 3, 7)), [0, 0]);
+    assert_eq!(makes_no_money(|cluster| cluster.propose(OPERATOR, Change::Split(Key::new("k0/a")))), [0, 0]);
 }
 
 #[test]
@@ -44,7 +44,7 @@ fn a_move_whose_leaver_gives_no_copy_makes_no_money() {
         cluster.hang_chunks(3, ms(15_000));
         move_range(cluster, 1, 3, 7);
     });
-    assert!(outvoted >= 2, "no learner has copied the wrong replica");
+    assert!(outvoted.iter().all(|&count| count >= 2), "no learner has copied the wrong replica");
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn added_replicas_make_no_money() {
         cluster.propose(OPERATOR, Change::Configure(change));
         cluster.run_until(|cluster| cluster.map().range_of(&Key::new(PAYER)).replicas().len() == 5);
     });
-    assert!(outvoted >= 2, "no learner has copied the wrong replica");
+    assert!(outvoted.iter().all(|&count| count >= 2), "no learner has copied the wrong replica");
 }
 
 #[test]

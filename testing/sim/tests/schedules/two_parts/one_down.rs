@@ -21,7 +21,9 @@ fn a_survivor_that_lacks_a_body_catches_up_and_the_range_is_repaired() {
         let mut cluster = funded(unattended(&RANGES));
         let loss = cluster.discard_messages(|parcel, message| match message {
             Message::Share(..) => parcel.to.0 == 2,
-            Message::Range(_, ToRange::WideChecks(_)) => (parcel.from.0, parcel.to.0) == (3, 2),
+            Message::Range(_, ToRange::Checks(_) | ToRange::WideChecks(_)) => {
+                (parcel.from.0, parcel.to.0) == (3, 2)
+            }
             _ => false,
         });
         assert_eq!(pay(&mut cluster, 11, payee, 1), COMMITTED);

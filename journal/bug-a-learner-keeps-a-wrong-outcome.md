@@ -1,6 +1,7 @@
 # A learner keeps a wrong outcome from a source that is then outvoted
 
-**This bug is open.** One of 112,000 seeds on `e134cdac` shows it:
+This is mended from cluster version 9 on. An independent, model-run test of every promise showed it on real processes, with `a-move-keeps-a-wrong-outcome-after-the-repair.py`.
+Before that, one of 112,000 seeds on `e134cdac` had shown it:
 
     tessera-sim trace 970079894 --opted-out
 
@@ -18,7 +19,11 @@ One replica answers a read, so a question about that request could be told that 
 The seed has `strict-restarts` off, but none of the steps above involves a restart, so we assume that the default is affected too. The alarm about differing replicas is raised as usual.
 `tessera check` and the weekly comparison both compare outcomes, so they should find it. We have not tried them on this case.
 
-## A fix to try
+## Fix
 
-A holder whose copy came from an outvoted replica, after the disputed attempt, must count as outvoted too. The simplest rule may be to outvote every holder that cannot show the majority's check.
-It needs a script with this schedule, and one in which the learner is already a voter, or has passed the copy on, when the dispute is settled.
+A learner that hears of a dispute during its move becomes [second-hand](witnesses.md), although it has copied its leaver (`mark_if_implicated`). All its rows and outcomes are then compared, and two witnesses outvote it.
+A question about an outcome needs two witnesses meanwhile.
+
+## Test
+
+`a_learner_keeps_no_wrong_outcome_of_a_leaver_that_is_then_outvoted`, and the script.

@@ -1,6 +1,6 @@
 # A move spread a wrong row
 
-Moves are mended, and so are [all copies of a row that went wrong in a store](bug-repair-spreads-a-flipped-bit.md). The bug is open for a row that was wrong before it was stored, and a copy that has no leaver to come from.
+Moves are mended, and so are [all copies of a row that went wrong in a store](bug-repair-spreads-a-flipped-bit.md). Until cluster version 9 it stayed open for a row that was wrong before it was stored, and a copy that had no leaver to come from. [Witnesses](witnesses.md) closed that, and the rest of this note is from before them.
 
 **How it showed.** One replica had a wrong balance with a valid checksum. A move copied the range from it and dropped a right replica, so the wrong balance had the majority. A second move could drop the last right one.
 `testing/reproductions/lost-rows/a-move-spreads-a-wrong-row-and-check-erases-the-right-one.sh` plays it.

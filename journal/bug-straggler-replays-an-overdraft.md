@@ -1,6 +1,6 @@
 # A straggler replayed an overdraft that only the wrong replica had applied
 
-This is narrowed, and not closed.
+Version 8 narrowed this, and version 9 closes it, as the last section tells.
 
 **How it showed.** Replica 1 has 90 in place of 10, and 3 is down. An overdraft passes a slow payment on 1, while 2 rightly waits. No checks differ yet, since 2 has none.
 Both forget a later write. A block holds all that its source has applied before its last attempt, so 1's has the overdraft, and 2's does not. When 3 came back, it chose its source at random.
@@ -18,4 +18,11 @@ My first version had the source refuse its blocks. I dropped it before it ran: a
 Nor is a block dropped before the sound replica has reported the attempt as an exception. To close these, a straggler would have to wait for as long as an unrelated range is down.
 
 **Tests.** `a_straggler_replays_no_overdraft_…` and `a_straggler_does_not_insist_on_the_replica_that_is_stuck`, with the mutants `W1-detour` and `W1-detour-for-ever`.
-`…_if_only_the_wrong_replica_has_blocks` is an expected failure.
+`…_if_only_the_wrong_replica_has_blocks` was an expected failure.
+
+## In version 9
+
+An independent, model-run test of every promise showed what was left on real processes, with `a-returning-replica-replays-an-overdraft.py`.
+
+A block now leaves out the attempts that a fellow has reached its floors without (`found_alone`), so the straggler evaluates those on its own rows. Where the source cannot be sure that this leaves a history which some replica had,
+it leaves out nothing, and the straggler is [second-hand](witnesses.md) until those effects are forgotten. Its report then does not let the wrong replica forget without the sound one. The expected failure and the script now pass.

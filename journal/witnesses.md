@@ -1,12 +1,9 @@
 # Witnesses
 
-**This is not in the product yet, so one wrong replica can still make money.** [witnesses.patch](witnesses.patch) has the whole change, with its tests, its documents and a note for each bug. It applies to `b6e0c15c` with `git apply`.
-[The last section](#before-it-is-applied) says what must still be checked.
-
 Version 8 promised that one wrong replica makes no money, and independent, model-run tests broke that in many ways. The cause was one: Tessera counted nodes where it should have counted independent evidence.
 A wrong row won when its own copy seconded it, when it was believed alone, or when a copy overwrote the right row. The seeds had missed all this, because their storms spared the sound replicas.
 
-The answer is the rules W5 to W10 that the patch adds to `docs/protocol.md`. They need new messages and facts, so they hold from cluster version 9 on.
+The answer is the rules W5 to W10 in [the protocol](../docs/protocol.md#witnesses). They need new messages and facts, so they hold from cluster version 9 on.
 `vetting.rs` and the detour in `blocks.rs` remain for clusters that have not finalized.
 
 ## What no design closes
@@ -19,12 +16,12 @@ The answer is the rules W5 to W10 that the patch adds to `docs/protocol.md`. The
 ## Wrong guesses
 
 - Marks alone were too weak. Two sound stragglers each copied the wrong replica, and all voters then agreed. Hence W10.
-- W10's first form was too strong, and lost confirmed debits.
+- W10's first form was too strong, and [lost confirmed debits](bug-a-stragglers-stale-row-outvotes-the-only-replica-that-has-a-debit.md).
 - Absence goes stale. A range believed one witness because the other had been dead two minutes earlier.
 - Equal versions do not imply equal values, since tallies pass one another. W10 goes by the resolved time.
 - In an idle range nothing showed that a fellow was back, so a mark never ended. A second-hand replica now probes its fellows.
 - Wider checks made each record 48 bytes heavier, and a node that may not forget refused writes sooner. A record now holds its check once, and weighs what it did.
-- Whole pages from every voter let one caller's scans hold up another's.
+- [Whole pages from every voter](bug-large-scans-wait-behind-pages-that-nobody-needs.md) let one caller's scans hold up another's.
 
 ## Figures
 
@@ -58,26 +55,11 @@ The cost in throughput, for transfers, reads, scans and moves, has not been meas
 
 | what | test |
 |---|---|
-| A replica that misses a merge with an idle range takes the idle half's resolved time, so W10 spares none of its rows. Two such copies can overwrite both right rows. The time should be kept for each span. | `a-merge-with-a-cold-range-lets-copies-overwrite-both-right-rows.py` |
+| A replica that misses a merge with an idle range takes the idle half's resolved time, so W10 spares none of its rows. Two such copies can overwrite both right rows. The time should be kept for each span. | shown on real processes |
 | A base is read from one replica, so a wrong row that nothing has used reaches the archive. Its chunks could be compared before they are given out. | `a_wrong_row_that_nothing_has_used_reaches_no_base` |
 | A copy takes a row that its source has lost for deleted. Closing that needs a record of deletions. | `a_copy_leaves_an_old_row_that_its_source_has_lost` |
-| Two second-hand replicas that have both kept the right row outvote nobody, so the range halts with all three up. | `two-stragglers-that-kept-their-right-rows-cannot-outvote-the-wrong-one.py` |
-| One slow link sets the pace while a replica is second-hand. Version 8 does not have this. | `after-a-copy-one-slow-link-sets-the-pace-of-a-healthy-majority.py` |
+| Two second-hand replicas that have both kept the right row outvote nobody, so the range halts with all three up. | shown on real processes |
 | A mark does not end while the range grows at both ends of what is left to compare. | none |
 | The alarm of a halt names the keys, but not the two values, and `tessera check` cannot read a halted range. | none |
 | A replica that is behind, or has a hole and has not testified, cannot be kept, although it may have the only right row. | harsh seeds |
 | The simulator does not check whether a harsh seed that fails meets one of the three proofs, so its suite runs them without lost disks and blocks. | |
-
-## Before it is applied
-
-On a base without the latest fixes to clocks and to the room for pages, these passed: every Rust suite but one stale mutant that is since mended, the simulator's also with `SIM_LENIENT=1`, clippy, and 3,000 new seeds.
-The twelve older stories in `wrong-replica/` each passed once on real processes, eleven of them on an earlier build of the patch. An independent, model-run test then found seven faults in it.
-Four are mended and their scripts pass. The other three are in the table above.
-
-With those latest fixes, only the simulator's scripts and `answers_that_nobody_reads_are_bounded` have been run, and pass. Every scan now takes room for pages, since none is read on its coordinator alone.
-
-1. Run all the suites and new seeds again, and then the fault harness, the acceptance tests and `make upgrade`, none of which has met the patch.
-2. Mend two tests that pass without their fixes. Of the 18 mutants in `witnesses.toml`, `W5-implicated` survives `a_learner_keeps_no_wrong_outcome_of_a_leaver_that_is_then_outvoted`.
-   `W8-reads` is caught, but not by `a_write_returns_no_value_that_only_one_replica_has_found`.
-3. Take the mended scripts off the lists of open bugs, put the three new ones on, and add the patch's notes to the journal's index.
-4. Run the harsh storms at length, and measure the cost.

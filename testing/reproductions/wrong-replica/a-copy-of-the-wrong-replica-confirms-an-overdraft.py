@@ -20,7 +20,7 @@ import os
 import shutil
 import time
 
-from small_cluster import CONTROL, FORGETTING, Cluster, admin_pb2, need, payment, play, until
+from small_cluster import CONTROL, FORGETTING, Cluster, admin_pb2, payment, play, until
 
 RIGHT, WRONG, AMOUNT, PAYEE = 1_000_000, 9_000_000, 5_000_000, "z/shop"
 PAYERS = [f"{letter}/alice" for letter in "abcdefgh"]

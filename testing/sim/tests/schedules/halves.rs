@@ -99,7 +99,7 @@ fn holes_are_patched_by_replicas_that_are_each_behind_in_one_half() {
     merge_without_2(&mut cluster);
     for (machine, start, end) in [(2, "a", "b"), (1, "b", "c"), (3, "c", "d")] {
         for half in ["k0", "k1"] {
-            cluster.lose_keys(machine, &format!("{half}.{start}"), &format!("{half}.{end}"));
+            cluster.lose_keys(machine, format!("{half}.{start}"), format!("{half}.{end}"));
         }
     }
     gaps.into_iter().chain(unserved).for_each(|rule| cluster.lift(rule));
@@ -125,7 +125,7 @@ fn take_from_a_half_with_a_hole(more_holes: u32) {
     cluster.run_for(ms(100));
     cluster.lose_keys(1, "k0.a", "k0.b");
     cluster.lose_keys(3, "k0.b", "k0.c");
-    (0..more_holes).for_each(|hole| cluster.lose_keys(3, &format!("k0.d{hole}a"), &format!("k0.d{hole}b")));
+    (0..more_holes).for_each(|hole| cluster.lose_keys(3, format!("k0.d{hole}a"), format!("k0.d{hole}b")));
     unserved.into_iter().chain([gap]).for_each(|rule| cluster.lift(rule));
     [1, 3].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_until(|cluster| cluster.map().range(RangeId(1)).unwrap().step().is_none());

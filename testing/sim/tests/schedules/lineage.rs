@@ -222,3 +222,13 @@ fn a_system_replica_that_is_far_behind_makes_a_majority_with_one_that_has_restar
     assert!(cluster.map().range(RangeId(1)).unwrap().replicas().contains(&NodeId(4)));
     cluster.finish();
 }
+
+/// The replica could need that very peer to patch its hole.
+#[test]
+fn a_replica_that_has_lost_other_rows_vouches_for_a_peer_that_is_far_behind() {
+    let mut cluster = after_a_long_absence(|_| {});
+    (8..=OPERATOR).for_each(|machine| cluster.crash(machine));
+    cluster.lose_keys(8, b"\xFFdelta", b"\xFFe");
+    cluster.start(8);
+    assert!(serves(&mut cluster, 3));
+}

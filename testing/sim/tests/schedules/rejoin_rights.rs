@@ -219,7 +219,7 @@ fn the_right_folder_patches_a_hole_in_the_only_replica_that_is_up_to_date() {
     cluster.run_for(FORGETTING);
     cluster.wipe(2);
     cluster.kill(3);
-    cluster.lose_keys(3, &format!("{list}.a"), &format!("{list}.b"));
+    cluster.lose_keys(3, format!("{list}.a"), format!("{list}.b"));
     [2, 3].into_iter().for_each(|machine| cluster.start(machine));
     start_on_the_other_folder(&mut cluster);
     [slow_copies, slow_copy].into_iter().for_each(|rule| cluster.lift(rule));

@@ -87,12 +87,13 @@ impl HashReads {
     pub fn begin(&mut self, context: &mut Context, replicas: &Replicas, asker: NodeId, epoch: Epoch) {
         let system = context.map.system_range();
         let replica = system.holders().contains(&context.me).then(|| replicas.get(system.id));
-        if replica.is_some_and(|replica| replica.is_filled() && replica.is_readable(context))
-            && epoch < context.map.epoch()
+        // A replica that has lost other rows may need that very peer to patch them.
+        if epoch < context.map.epoch()
+            && let span = (Span { start: hash_key(epoch), end: hash_key(epoch.next()) })
+            && replica.is_some_and(|replica| replica.is_filled_in(&span) && replica.is_readable(context))
             && self.0.values().all(|&(other, _)| other != asker)
         {
             let read = context.reads.begin(system.id, Reading::MapHash);
-            let span = Span { start: hash_key(epoch), end: hash_key(epoch.next()) };
             let scan = ScanRead { span, reverse: false, rows_max: 1, unstored: vec![] };
             let budget = ScanBudget { rows: 1, bytes: size_of::<u64>() };
             context.output.store.push(StoreWork::Scan(read, vec![scan], budget));

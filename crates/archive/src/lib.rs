@@ -8,8 +8,8 @@
 //! ```text
 //! ARCHIVE                                   the cluster's id, and the length of a period
 //! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
-//! slices/owed/FROM-HASH                     a node has yet to ship slices from that time on
 //! slices/idle/TO-WRITER-LENGTH-HASH         slices without a write, which do (since cluster version 9)
+//! slices/owed/FROM-HASH                     a node has nothing more to ship from before that time (since cluster version 9)
 //! bases/TO-WRITER-LENGTH-HASH               one part
 //! parked/TO-CHECKSUM                        a file of a node's change log
 //! notes/KIND/NUMBER-HASH                    settings, plans, and where the archive was pruned or closed
@@ -28,6 +28,7 @@ mod label;
 mod lineage;
 mod location;
 mod notes;
+mod owed;
 mod parked;
 mod probe;
 mod progress;
@@ -45,6 +46,7 @@ pub use import::Import;
 pub use join::{Joiner, Receipt};
 pub use location::Location;
 pub use notes::{Note, NoteKind};
+pub use owed::Debtor;
 pub use probe::Probe;
 pub use progress::Progress;
 pub use prune::Pruned;
@@ -53,6 +55,7 @@ pub use read::end::{Beyond, End};
 pub use read::feed::{Cursor, Event, Feed, FeedOptions, Transaction};
 pub use read::newest_parts::FoundPart;
 pub use read::plan::Planned;
+pub use read::stall::Wait;
 pub use read::windows::Windows;
 pub use region::{Gap, GapKind, Region, cells_of};
 pub use verify::{Checkpoint, Verified};

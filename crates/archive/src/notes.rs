@@ -18,7 +18,7 @@ pub enum NoteKind {
     Pruned,
     /// Its number is a time whose cut has all that was answered before the backup was stopped.
     Closed,
-    /// Its number is the oldest time that a node which is behind has yet to ship. The node renews it, and then deletes it.
+    /// Its number is the oldest time that a [node](crate::Debtor) may yet ship. The node keeps replacing it.
     Owed,
 }
 

@@ -10,7 +10,7 @@ pub mod overlay;
 pub mod plan;
 pub mod section;
 pub mod sort;
-mod stall;
+pub mod stall;
 pub mod tiling;
 pub mod windows;
 

@@ -169,6 +169,10 @@ pub(crate) fn void_former_ranges(context: &mut Context) {
     former.into_iter().for_each(|span| context.journal.void_log(span));
 }
 
+pub(crate) fn cluster_time(context: &Context) -> Timestamp {
+    context.clock.common_time().unwrap_or(context.clock.time())
+}
+
 /// The node's ranges that have clients' keys.
 fn held(context: &Context) -> Vec<std::sync::Arc<tessera_map::Range>> {
     context.map.held_by(context.me).filter(|range| !range.is_system()).cloned().collect()

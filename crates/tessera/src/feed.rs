@@ -104,7 +104,7 @@ fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<(
             }
             Ok(Event::Transaction(_)) => Ok(until),
             Ok(Event::Resolved(time, _)) => Ok(time.min(until)),
-            Ok(Event::Waiting(gap)) => Err(gap.to_string()),
+            Ok(Event::Waiting(wait)) => Err(wait.to_string()),
             Err(error) if error.may_pass() => Err(error.to_string()),
             Err(Error::Interrupted { gap, mark }) => {
                 let advice = format!("begin again from an export, or go on with --acknowledge {mark}");

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::merge::Merge;
 use super::section::{Pace, SectionReader, ahead};
-use super::stall::{Sequel, Stall};
+use super::stall::{Finding, Stall, Wait};
 use crate::error::require;
 use crate::format::head::{Slice, Stored};
 use crate::region::Coverage;
@@ -74,7 +74,7 @@ pub struct FeedOptions {
     pub parts: u32,
     /// The feed goes on past gaps and resumptions with marks up to this one, which an operator has acknowledged.
     pub acknowledged: Timestamp,
-    /// It waits at least so long for slices that later ones have passed, before it takes them for lost.
+    /// While it stands still, it looks twice in this time whether the slices that it waits for are lost.
     pub patience: Duration,
 }
 
@@ -101,7 +101,7 @@ pub enum Event {
     /// Every transaction below this time has been given.
     Resolved(Timestamp, Cursor),
     /// The feed is held back by slices that the archive lacks, and that may yet come. Ask again after a pause.
-    Waiting(Gap),
+    Waiting(Wait),
 }
 
 pub struct Feed {
@@ -237,7 +237,7 @@ impl Feed {
         loop {
             let Some(stretch) = &mut self.stretch else {
                 match self.begin_stretch()? {
-                    Some(gap) => return Ok(Event::Waiting(gap)),
+                    Some(wait) => return Ok(Event::Waiting(wait)),
                     None => continue,
                 }
             };
@@ -281,7 +281,7 @@ impl Feed {
     }
 
     /// Returns what it waits for, if it cannot begin.
-    fn begin_stretch(&mut self) -> Result<Option<Gap>> {
+    fn begin_stretch(&mut self) -> Result<Option<Wait>> {
         let start = self.cursor.next_time();
         require(start < Timestamp::MAX, "a feed must begin before the end of time")?;
         self.look(start)?;
@@ -328,28 +328,28 @@ impl Feed {
     }
 
     /// Returns `None` if the gap holds the feed no longer, since it is acknowledged or an idle slice fills it.
-    fn wait_at(&mut self, mut gap: Gap) -> Result<Option<Gap>> {
+    fn wait_at(&mut self, mut gap: Gap) -> Result<Option<Wait>> {
         let at = gap.region.times.start;
         self.archive.check_kept(at)?;
         self.stall.take_if(|stall| stall.at != at);
         let stall = self.stall.get_or_insert_with(|| Stall::new(at));
-        let sequel = stall.search(&self.archive, self.options.patience)?;
-        if self.waits.is_multiple_of(POLLS_PER_IDLE_LOOK) || sequel.is_some() {
+        let (finding, debtors) = (stall.search(&self.archive, &self.options)?, stall.debtors.clone());
+        if self.waits.is_multiple_of(POLLS_PER_IDLE_LOOK) || finding.is_some() {
             self.look_for_idle(at)?;
         }
         self.waits = self.waits.wrapping_add(1);
         let fills = |it: &Region| it.times.contains(&at) && it.span.contains(&gap.region.span.start);
-        match sequel {
+        match finding {
             _ if self.idle.iter().any(|slice| fills(&slice.region)) => Ok(None),
-            Some(Sequel { at: end, .. }) if end <= self.options.acknowledged => {
+            Some(Finding::Acknowledged(end)) => {
                 self.excused = end;
                 Ok(None)
             }
-            Some(Sequel { at: end, has_lasted: true }) => {
+            Some(Finding::Lost(end)) => {
                 gap.region.times.end = gap.region.times.end.min(end);
                 Err(Error::Interrupted { gap: gap.into(), mark: end })
             }
-            _ => Ok(Some(gap)),
+            None => Ok(Some(Wait { gap, debtors })),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use tessera_archive::*;
-use tessera_model::{Span, Timestamp, Version};
+use tessera_model::{Epoch, NodeId, Span, Timestamp, Version};
 
 use crate::rules::outcome;
 use crate::support::*;
@@ -12,6 +12,7 @@ use crate::support::*;
 const SAMPLE: &str = include_str!("format-1.txt");
 /// What cluster version 9 adds to it.
 const CLOSED: &str = include_str!("closed-v9.txt");
+const OWED: &str = include_str!("owed-v9.txt");
 
 fn long() -> Write {
     put(15, "c", &"long ".repeat(40))
@@ -29,12 +30,26 @@ fn this_build_writes_the_sample() {
     store(&archive, object.finish());
     archive.plan(&[Span::data()], Timestamp(20)).unwrap();
 
-    let lines = files(folder.path()).into_iter().map(|path| {
-        let name = path.strip_prefix(folder.path()).unwrap().display();
+    let written = pack(folder.path());
+    assert!(written == SAMPLE, "it wrote\n{written}");
+}
+
+#[test]
+fn the_note_of_what_a_node_owes_is_written_as_it_was() {
+    let (folder, archive) = fresh();
+    let members = [1, 2].map(|node| (NodeId(node), format!("n{node}"))).into();
+    let debtor = Debtor { node: NodeId(2), noted_at: Timestamp(30), epoch: Epoch(5), members };
+    archive.note_owed(Timestamp(20), &debtor).unwrap();
+    let written = pack(folder.path());
+    assert!(written == OWED, "it wrote\n{written}");
+}
+
+fn pack(folder: &Path) -> String {
+    let lines = files(folder).into_iter().map(|path| {
+        let name = path.strip_prefix(folder).unwrap().display();
         format!("{name} {}\n", hex::encode(fs::read(&path).unwrap()))
     });
-    let written: String = lines.collect();
-    assert!(written == SAMPLE, "it wrote\n{written}");
+    lines.collect()
 }
 
 fn unpack(sample: &str, folder: &Path) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessera_archive::*;
-use tessera_model::Timestamp;
+use tessera_model::{Epoch, NodeId, Timestamp};
 
 use crate::support::*;
 
@@ -39,6 +39,56 @@ fn go_on(archive: &Archive) {
     }
 }
 
+/// The node says that it has nothing more to ship from before this time. Its map has the nodes from 1 to `members`.
+fn owe(archive: &Archive, node: u32, from: u64, (epoch, members): (u64, u32)) {
+    let members = (1..=members).map(|node| (NodeId(node), format!("n{node}"))).collect();
+    let noted_at = Timestamp(fastrand::u64(..));
+    archive
+        .note_owed(Timestamp(from), &Debtor { node: NodeId(node), noted_at, epoch: Epoch(epoch), members })
+        .unwrap();
+}
+
+fn pass_all(archive: &Archive, time: u64) {
+    (1..=2).for_each(|node| owe(archive, node, time, (1, 2)));
+}
+
+/// Those that it names after many polls, none of which gives anything.
+#[track_caller]
+fn awaited(feed: &mut Feed) -> Vec<String> {
+    let waits = (0..50).map(|_| match feed.poll() {
+        Ok(Event::Waiting(wait)) => wait.debtors,
+        other => panic!("{other:?}"),
+    });
+    Vec::from_iter(waits).pop().unwrap().unwrap()
+}
+
+#[test]
+fn a_feed_calls_writes_lost_only_once_every_member_has_passed_them() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    go_on(&archive);
+    let mut feed = follower(&archive, 20, 0);
+    assert!(awaited(&mut feed).is_empty());
+    owe(&archive, 1, 510, (1, 1));
+    owe(&archive, 2, 250, (2, 4));
+    assert_eq!(awaited(&mut feed), ["n3", "n4"]);
+    owe(&archive, 3, 249, (2, 4));
+    assert_eq!(awaited(&mut feed), ["n3", "n4"]);
+    owe(&archive, 3, 250, (2, 4));
+    assert_eq!(awaited(&mut feed), ["n4"]);
+    owe(&archive, 1, 510, (3, 3));
+    assert!(matches!(feed.poll(), Err(Error::Interrupted { mark: Timestamp(250), .. })));
+}
+
+#[test]
+fn a_gap_in_an_archive_that_was_closed_later_is_lost() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    go_on(&archive);
+    archive.put_note(NoteKind::Closed, 510, &[]).unwrap();
+    fails_with(given(&mut follower(&archive, 20, 0)), &["between 20 and 250"]);
+}
+
 #[test]
 fn a_feed_waits_for_a_range_that_is_stuck_and_stops_once_that_has_gone_on_without_some_writes() {
     let (_folder, archive) = fresh();
@@ -46,6 +96,7 @@ fn a_feed_waits_for_a_range_that_is_stuck_and_stops_once_that_has_gone_on_withou
     let mut feed = follower(&archive, 10, 0);
     assert_eq!(given(&mut feed).unwrap(), [15]);
     go_on(&archive);
+    pass_all(&archive, 510);
     assert!(matches!(feed.poll(), Ok(Event::Waiting(_))), "another holder may be about to ship them");
     for mut feed in [feed, follower(&archive, 10, 249), follower(&archive, 150, 0)] {
         let stopped = given(&mut feed);
@@ -59,15 +110,12 @@ fn a_feed_waits_at_a_gap_for_as_long_as_a_node_says_that_it_owes_that_time() {
     stuck(&archive);
     go_on(&archive);
     let mut feeds = [0, 250].map(|acknowledged| follower(&archive, 20, acknowledged));
-    for round in 0..50 {
-        archive.put_note(NoteKind::Owed, 20, &[round]).unwrap();
+    for _ in 0..50 {
+        owe(&archive, 1, 20, (1, 2));
         feeds.iter_mut().for_each(|feed| assert!(matches!(feed.poll(), Ok(Event::Waiting(_)))));
     }
-    let mut polls = (0..3).map(|round| {
-        archive.put_note(NoteKind::Owed, 21, &[round]).unwrap();
-        feeds[0].poll()
-    });
-    assert!(polls.any(|polled| matches!(polled, Err(Error::Interrupted { .. }))));
+    pass_all(&archive, 250);
+    assert!(matches!(feeds[0].poll(), Err(Error::Interrupted { .. })));
 }
 
 #[test]
@@ -80,6 +128,7 @@ fn an_acknowledged_gap_costs_only_the_writes_that_the_archive_lacks() {
     assert_eq!(given(&mut follower(&archive, 150, 250)).unwrap(), [205, 305, 405, 505]);
 
     ship(&archive, 1, all(520..530), &[]);
+    pass_all(&archive, 530);
     fails_with(given(&mut follower(&archive, 10, 250)), &["between 510 and 520"]);
 }
 
@@ -94,6 +143,7 @@ fn a_feed_whose_archive_is_begun_again_stops_and_the_next_goes_by_the_new_period
     let again = Archive::create(&url(folder.path()), CLUSTER, options).unwrap();
     base(110).write(&again, &[]);
     ship(&again, 1, all(110..120), &[put(115, "a", "1")]);
+    pass_all(&again, 120);
     fails_with(given(&mut old), &["between 10 and 110"]);
     assert_eq!(given(&mut follower(&archive, 110, 0)).unwrap(), [115]);
 }

@@ -135,7 +135,7 @@ pub fn drain(feed: &mut Feed) -> Result<(Vec<Transaction>, Gap)> {
                 assert!(time > resolved && cursor == since(time.0));
                 resolved = time;
             }
-            Event::Waiting(gap) => return Ok((all, gap)),
+            Event::Waiting(wait) => return Ok((all, wait.gap)),
         }
     }
 }

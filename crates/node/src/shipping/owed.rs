@@ -1,54 +1,55 @@
-//! Keeps a note in the archive while this node is behind with its slices.
-//!
-//! A holder with a shorter log may ship later times first. Without the note, a feed would take the times before those for lost.
+//! Keeps a note in the archive of the oldest time that this node may yet ship. By those, a feed tells a gap from a backlog.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tessera_archive::{Archive, Note, NoteKind, Result};
+use tessera_archive::{Archive, Debtor, Note, Result};
 use tessera_map::ClusterVersion;
 use tessera_model::Timestamp;
-use tessera_store::Changelog;
 
 use super::Link;
+use crate::inbox::Command;
 
-/// A node is behind if it still owes what it owed so many ticks ago, and at least as many seconds.
-const ROUND_TICKS: u32 = 2;
-/// Feeds believe a note only while it is renewed, since its node may have died.
-const RENEWAL_ROUNDS: u64 = 5;
+/// A note is renewed after so many ticks, and at least as many seconds.
+const RENEWAL_TICKS: u32 = 5;
+const WAKE_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) fn keep_noted(link: &Link) {
-    let (mut owed_until, mut notes) = (Timestamp(0), Vec::new());
-    for round in (0..).take_while(|_| link.line.lock().inbox.is_some()) {
-        thread::sleep(
-            link.archive.get().map(Archive::tick).unwrap_or_default().max(Duration::from_secs(1))
-                * ROUND_TICKS,
-        );
-        let may_note = link.map.lock().version() >= ClusterVersion::V9;
-        let Some(archive) = link.archive.get().filter(|_| may_note) else { continue };
-        let owed = link.with_log(Changelog::unshipped_times).flatten();
-        let overdue = owed.as_ref().map(|times| times.start).filter(|&start| start < owed_until);
-        owed_until = owed.unwrap_or_default().end;
-        if overdue.is_none() || notes.is_empty() || round % RENEWAL_ROUNDS == 0 {
-            let content = format!("node {}, round {round}", link.me);
-            if let Err(error) = replace(archive, &mut notes, overdue, &content) {
+    let (mut tried_at, mut notes) = (None::<Instant>, Vec::new());
+    while link.line.lock().inbox.is_some() {
+        thread::sleep(WAKE_EVERY);
+        let pause = link.destination().tick.max(WAKE_EVERY) * RENEWAL_TICKS;
+        if tried_at.is_none_or(|at| at.elapsed() >= pause)
+            && link.map().version() >= ClusterVersion::V9
+            && let Some(archive) = link.archive.get()
+            && let Some((from, debtor)) = debt(link)
+        {
+            tried_at = Some(Instant::now());
+            if let Err(error) = replace(archive, &mut notes, from, &debtor) {
                 tracing::debug!(%error, "the archive is not told what this node has yet to ship");
             }
         }
     }
 }
 
-fn replace(
-    archive: &Archive,
-    notes: &mut Vec<Note>,
-    overdue: Option<Timestamp>,
-    content: &str,
-) -> Result<()> {
-    let outdated = notes.len();
-    if let Some(start) = overdue {
-        notes.push(archive.put_note(NoteKind::Owed, start.0, content.as_bytes())?);
-    }
-    archive.delete_notes(&notes[..outdated])?;
-    notes.drain(..outdated);
-    Ok(())
+fn debt(link: &Link) -> Option<(Timestamp, Debtor)> {
+    let (duties, now) = link.ask(|sender| {
+        Command::Call(Box::new(|node| _ = sender.send((node.duties(), node.cluster_time()))))
+    })?;
+    let (owed, noted_at, map) = (link.with_log(|log| log.owed(link.since))??, now?, link.map());
+    // The log of a range that has yet to begin may begin at any time.
+    let is_logged = |span| owed.latest(span).is_some_and(|times| times.end == Timestamp::MAX);
+    duties.iter().all(|duty| is_logged(&duty.span)).then_some(())?;
+    let members = map.members().filter(|member| map.may_speak(member.id));
+    let members = members.map(|member| (member.id, member.profile.name.clone())).collect();
+    let from = owed.iter().map(|region| region.times.start).fold(noted_at, Ord::min);
+    Some((from, Debtor { node: link.me, noted_at, epoch: map.epoch(), members }))
+}
+
+fn replace(archive: &Archive, notes: &mut Vec<Note>, from: Timestamp, debtor: &Debtor) -> Result<()> {
+    let new = archive.note_owed(from, debtor)?;
+    notes.retain(|old| *old != new);
+    let deleted = archive.delete_notes(notes).map(|()| notes.clear());
+    notes.push(new);
+    deleted
 }

@@ -11,7 +11,7 @@ use tessera_map::Range;
 use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Duty, Ending, Order, Region, Regions, Shipped, held};
+use super::{Duty, Ending, Order, Region, Regions, Shipped, cluster_time, held};
 use crate::context::{Context, Urgency};
 use crate::message::Message;
 use crate::replica::Replicas;
@@ -145,7 +145,7 @@ impl Shipping {
             ships: self.ships(context, replicas, &range),
             resolved: replicas.get(range.id).resolved(context).unwrap_or_default(),
             archived: self.archived.latest(&range.span),
-            now: context.clock.common_time().unwrap_or(context.clock.time()),
+            now: cluster_time(context),
         };
         context.map.archive().map_or(vec![], |_| held(context).into_iter().map(duty).collect())
     }

@@ -65,9 +65,9 @@ impl Reader {
                     self.send(&feed, String::new());
                     news_at = Instant::now();
                 }
-                Ok(Event::Waiting(gap)) if self.sent_at.elapsed() >= EXPLAINED_EVERY => {
+                Ok(Event::Waiting(wait)) if self.sent_at.elapsed() >= EXPLAINED_EVERY => {
                     let is_usual = news_at.elapsed() < USUAL_WAIT;
-                    self.send(&feed, if is_usual { String::new() } else { gap.to_string() });
+                    self.send(&feed, if is_usual { String::new() } else { wait.to_string() });
                 }
                 Ok(Event::Waiting(_)) => sleep(Feed::PAUSE),
                 Err(error) => {

@@ -1,0 +1,53 @@
+//! What each node may yet ship. Since cluster version 9.
+//!
+//! Slices can come in any order and after any time, so their absence proves nothing. Each node therefore keeps a note of the time
+//! below which it has nothing more to ship. Writes that the archive lacks are lost once every member has passed them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{Epoch, NodeId, Timestamp};
+
+use crate::{Archive, Error, Note, NoteKind, Result};
+
+/// The content of a [`NoteKind::Owed`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Debtor {
+    pub node: NodeId,
+    /// It makes each of the node's notes a new object.
+    pub noted_at: Timestamp,
+    /// Of its map.
+    pub epoch: Epoch,
+    /// All that may ship under that map, with their names.
+    pub members: BTreeMap<NodeId, String>,
+}
+
+impl Archive {
+    /// Says that the node has nothing more to ship from before this time.
+    pub fn note_owed(&self, from: Timestamp, debtor: &Debtor) -> Result<Note> {
+        self.put_note(NoteKind::Owed, from.0, &postcard::to_stdvec(debtor).expect("it can be encoded"))
+    }
+
+    /// `None` if its node has replaced the note since it was listed.
+    fn debtor(&self, note: Note) -> Result<Option<Debtor>> {
+        match self.decoded_note(note, |content| postcard::from_bytes(content).ok()) {
+            Err(Error::Missing { .. }) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
+    /// The names of the members that may yet ship something from before this time. `None` if no node has passed it.
+    pub(crate) fn debtors_before(&self, time: Timestamp) -> Result<Option<Vec<String>>> {
+        if self.notes(NoteKind::Closed)?.iter().any(|closed| closed.number >= time.0) {
+            return Ok(Some(vec![]));
+        }
+        let (mut passed, mut newest) = (Vec::new(), None::<Debtor>);
+        for note in self.notes(NoteKind::Owed)?.into_iter().filter(|note| note.number >= time.0) {
+            let Some(debtor) = self.debtor(note)? else { continue };
+            passed.push(debtor.node);
+            newest = newest.into_iter().chain([debtor]).max_by_key(|debtor| debtor.epoch);
+        }
+        let others = |it: Debtor| it.members.into_iter().filter(|(node, _)| !passed.contains(node));
+        Ok(newest.map(|newest| others(newest).map(|(_, name)| name).collect()))
+    }
+}

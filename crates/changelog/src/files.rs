@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -18,6 +19,8 @@ pub trait Files {
     /// Its name too.
     fn sync(&self, name: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Gives a fault time to pass. Files in memory need none.
+    fn wait(&self, _: Duration) {}
 }
 
 /// Clones share it.

@@ -62,4 +62,8 @@ impl Files for LogFolder {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.budget.remove_file(&self.path.join(name))
     }
+
+    fn wait(&self, pause: std::time::Duration) {
+        std::thread::sleep(pause)
+    }
 }

@@ -13,12 +13,14 @@ const ENOMEM: i32 = 12;
 const EMFILE: i32 = 24;
 const ENOSPC: i32 = 28;
 
-/// Asks before each call whether that fails, and with which error.
+/// Asks before each call whether that fails, and with which error. A negative one names a bit that a read gets wrong.
 struct Failing<'a>(MemoryFiles, &'a dyn Fn() -> Option<i32>);
 
 impl Failing<'_> {
     fn files(&self) -> io::Result<&MemoryFiles> {
-        self.1().map_or(Ok(&self.0), |number| Err(io::Error::from_raw_os_error(number)))
+        self.1()
+            .filter(|&number| number > 0)
+            .map_or(Ok(&self.0), |number| Err(io::Error::from_raw_os_error(number)))
     }
 }
 
@@ -28,7 +30,12 @@ impl Files for Failing<'_> {
     }
 
     fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-        self.files()?.read(name, bytes)
+        let mut bytes = self.files()?.read(name, bytes)?;
+        if let Some(bit @ ..0) = self.1().filter(|_| !bytes.is_empty()) {
+            let bit = bit.unsigned_abs() as usize % (8 * bytes.len());
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+        Ok(bytes)
     }
 
     fn append(&self, name: &str, length: u64, bytes: &[u8]) -> io::Result<()> {
@@ -54,15 +61,10 @@ impl Files for Failing<'_> {
 #[test]
 fn calls_that_fail_at_random_lose_no_write_through_power_cuts() {
     for (seed, number) in (0..400).zip([EMFILE, ENOSPC, ENOMEM, EIO].into_iter().cycle()) {
-        let (files, rng, error) = (MemoryFiles::default(), Mutex::new(Rng::with_seed(seed)), Mutex::new(0));
-        let fault = || (rng.lock().unwrap().u8(..12) == 0).then(|| *error.lock().unwrap());
-        let open = || {
-            // At a start, a read that gets EIO twice in a row does count as damage.
-            *error.lock().unwrap() = if number == EIO { EMFILE } else { number };
-            let log = (0..1000).find_map(|_| Changelog::open(Failing(files.clone(), &fault), BUDGET).ok());
-            *error.lock().unwrap() = number;
-            log.unwrap()
-        };
+        let (files, rng) = (MemoryFiles::default(), Mutex::new(Rng::with_seed(seed)));
+        let fault = || (rng.lock().unwrap().u8(..12) == 0).then_some(number);
+        let open =
+            || (0..1000).find_map(|_| Changelog::open(Failing(files.clone(), &fault), BUDGET).ok()).unwrap();
         for batches in [1..20, 20..40, 40..60] {
             let log = open();
             append_and_write(&log, batches);
@@ -71,6 +73,23 @@ fn calls_that_fail_at_random_lose_no_write_through_power_cuts() {
             files.harm(|bytes, synced| bytes.truncate(synced));
         }
         assert_eq!(ship(&open()), [(2, 60)], "seed {seed}");
+    }
+}
+
+#[test]
+fn reads_that_give_wrong_bits_for_a_while_lose_no_write() {
+    // The same wrong bytes count as damage if they last for half a minute, and changing ones never do.
+    for (calls, step) in [(100, 0), (5000, 1)] {
+        let (files, left) = (MemoryFiles::default(), Mutex::new(0..0));
+        append_and_write(&Changelog::open(files.clone(), BUDGET).unwrap(), 1..30);
+        let fault = || left.lock().unwrap().next().map(|call| -50 - call * step);
+        let open =
+            || (0..100).find_map(|_| Changelog::open(Failing(files.clone(), &fault), BUDGET).ok()).unwrap();
+        let log = open();
+        *left.lock().unwrap() = 0..calls;
+        assert_eq!((ship(&log), log.losses()), (vec![(2, 30)], 0));
+        *left.lock().unwrap() = 0..calls;
+        assert_eq!(ship(&open()), [(2, 30)]);
     }
 }
 

@@ -1,7 +1,8 @@
 //! Real nodes ship to an archive, from change logs, that both fail, hang, lie and come back. Readers and prunes run beside them.
 //!
 //! - Every time that a command has printed can be restored, with all that was confirmed before the command began.
-//! - The times between can be too, unless a node has raised the alarm for dropped writes.
+//! - The times between can be too, and no node drops a write, since no fault lasts or damages a file.
+//! - The feed never calls writes lost.
 //! - A reader gives the right answer or fails.
 //!
 //! A seed chooses the faults and the commands, but not how they interleave. `BACKUP_STORMS=100..120` plays other seeds.
@@ -23,7 +24,8 @@ use super::{assert_exports, assert_same, back_up, health, replay};
 use crate::harness::{Dev, Process, eventually};
 
 const ROUNDS: usize = 12;
-const ALARMS: [&str; 2] = ["has lost writes that it had not shipped", "leaves some writes out"];
+const ALARMS: [&str; 3] =
+    ["has lost writes that it had not shipped", "leaves some writes out", "which begins anew"];
 
 fn seeds() -> Range<u64> {
     let text = std::env::var("BACKUP_STORMS").unwrap_or("0..2".into());
@@ -77,8 +79,9 @@ struct Consumer {
 
 impl Consumer {
     fn go_on(&mut self, stage: &Stage, flags: &str) {
-        let text = self.feed.stop().stdout;
-        self.lines.extend(lines_of(text.rsplit_once('\n').unwrap_or_default().0));
+        let ended = self.feed.stop();
+        assert!(!ended.stderr.contains("--acknowledge"), "{}", ended.stderr);
+        self.lines.extend(lines_of(ended.stdout.rsplit_once('\n').unwrap_or_default().0));
         if let Some(line) = self.lines.last() {
             self.start = format!("--after {}", line["cursor"].as_str().unwrap());
         }
@@ -139,20 +142,14 @@ fn storm(place: Place, seed: u64) {
         assert_same(&rows_in(&ended.stdout), &bank.cut(at), at);
     }
 
-    let has_gap = stage.place.run("backup verify").code != Some(0);
-    println!("seed {seed} has printed {} times; it has left a gap: {has_gap}", times.len());
-    let excused = has_gap && ALARMS.iter().any(|alarm| stage.logs().contains(alarm));
+    let logs = stage.logs();
+    assert_eq!(logs.lines().find(|line| ALARMS.iter().any(|alarm| line.contains(alarm))), None);
+    assert!(stage.place.window().contains(&first));
     consumer.go_on(&stage, &format!(" --until {last}"));
-    let (rest, mut mirror) = (consumer.feed.wait(), bank.cut(first));
-    consumer.lines.extend(lines_of(&rest.stdout));
+    consumer.lines.extend(lines_of(&consumer.feed.wait().succeeds()));
+    let mut mirror = bank.cut(first);
     replay(&mut mirror, &consumer.lines);
-    if excused {
-        rest.fails(4, "the archive lacks the writes");
-    } else {
-        assert!(stage.place.window().contains(&first));
-        rest.succeeds();
-        assert_same(&mirror, &bank.cut(last), last);
-    }
+    assert_same(&mirror, &bank.cut(last), last);
 
     let at = rng.choice(times).unwrap();
     let options = format!("--nodes 3 --restore {} --at {at}", stage.place.url);

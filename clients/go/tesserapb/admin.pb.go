@@ -3315,6 +3315,178 @@ func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
+type FindWritesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OwedBy        *uint32                `protobuf:"varint,1,opt,name=owed_by,json=owedBy,proto3,oneof" json:"owed_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindWritesRequest) Reset() {
+	*x = FindWritesRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindWritesRequest) ProtoMessage() {}
+
+func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindWritesRequest.ProtoReflect.Descriptor instead.
+func (*FindWritesRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *FindWritesRequest) GetOwedBy() uint32 {
+	if x != nil && x.OwedBy != nil {
+		return *x.OwedBy
+	}
+	return 0
+}
+
+type FindWritesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logged        []*Region              `protobuf:"bytes,1,rep,name=logged,proto3" json:"logged,omitempty"`
+	Archived      []*Region              `protobuf:"bytes,2,rep,name=archived,proto3" json:"archived,omitempty"`
+	Lacking       []*Region              `protobuf:"bytes,3,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindWritesResponse) Reset() {
+	*x = FindWritesResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindWritesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindWritesResponse) ProtoMessage() {}
+
+func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindWritesResponse.ProtoReflect.Descriptor instead.
+func (*FindWritesResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *FindWritesResponse) GetLogged() []*Region {
+	if x != nil {
+		return x.Logged
+	}
+	return nil
+}
+
+func (x *FindWritesResponse) GetArchived() []*Region {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
+func (x *FindWritesResponse) GetLacking() []*Region {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
+type Region struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Region) Reset() {
+	*x = Region{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Region) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Region) ProtoMessage() {}
+
+func (x *Region) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Region.ProtoReflect.Descriptor instead.
+func (*Region) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Region) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Region) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Region) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Region) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type WriteBaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -3325,7 +3497,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3509,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3522,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -3375,7 +3547,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3559,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3572,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type LoadRequest struct {
@@ -3417,7 +3589,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3601,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3614,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -3499,7 +3671,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3683,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3696,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -3566,7 +3738,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3750,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3763,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -3624,7 +3796,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3808,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3821,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -3669,7 +3841,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3853,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3866,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -3729,7 +3901,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3913,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3926,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -3883,7 +4055,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4067,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +4080,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KeptRows) GetName() string {
@@ -3936,7 +4108,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4120,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4133,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -3995,7 +4167,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4179,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4192,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -4046,7 +4218,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4230,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4243,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -4090,7 +4262,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4274,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4287,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -4135,7 +4307,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4319,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4332,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -4189,7 +4361,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4373,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4386,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -4255,7 +4427,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4439,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4452,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -4307,7 +4479,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4491,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4504,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -4370,7 +4542,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4554,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4567,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -4498,7 +4670,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4682,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4695,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -4543,7 +4715,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4727,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4740,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -4596,7 +4768,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4780,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4793,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -4658,7 +4830,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4842,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4855,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -4731,7 +4903,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4915,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4784,7 +4956,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +4968,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +5017,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5029,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5176,7 +5348,20 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18\x01 \x01(\v2\x13.tessera.v1.ArchiveR\aarchive\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\bR\x06closes\"\x14\n" +
-	"\x12ConfirmCutResponse\"<\n" +
+	"\x12ConfirmCutResponse\"=\n" +
+	"\x11FindWritesRequest\x12\x1c\n" +
+	"\aowed_by\x18\x01 \x01(\rH\x00R\x06owedBy\x88\x01\x01B\n" +
+	"\n" +
+	"\b_owed_by\"\x9e\x01\n" +
+	"\x12FindWritesResponse\x12*\n" +
+	"\x06logged\x18\x01 \x03(\v2\x12.tessera.v1.RegionR\x06logged\x12.\n" +
+	"\barchived\x18\x02 \x03(\v2\x12.tessera.v1.RegionR\barchived\x12,\n" +
+	"\alacking\x18\x03 \x03(\v2\x12.tessera.v1.RegionR\alacking\"T\n" +
+	"\x06Region\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\"<\n" +
 	"\x10WriteBaseRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"\x13\n" +
@@ -5313,7 +5498,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xc0\t\n" +
+	"\x10FINDING_DISPUTED\x10\x042\x8d\n" +
+	"\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -5330,7 +5516,9 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
 	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12K\n" +
 	"\n" +
-	"ConfirmCut\x12\x1d.tessera.v1.ConfirmCutRequest\x1a\x1e.tessera.v1.ConfirmCutResponse\x12H\n" +
+	"ConfirmCut\x12\x1d.tessera.v1.ConfirmCutRequest\x1a\x1e.tessera.v1.ConfirmCutResponse\x12K\n" +
+	"\n" +
+	"FindWrites\x12\x1d.tessera.v1.FindWritesRequest\x1a\x1e.tessera.v1.FindWritesResponse\x12H\n" +
 	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse\x129\n" +
 	"\x04Load\x12\x17.tessera.v1.LoadRequest\x1a\x18.tessera.v1.LoadResponse\x12<\n" +
 	"\x05Purge\x12\x18.tessera.v1.PurgeRequest\x1a\x19.tessera.v1.PurgeResponse2N\n" +
@@ -5352,7 +5540,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -5400,45 +5588,48 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*CutNowResponse)(nil),       // 43: tessera.v1.CutNowResponse
 	(*ConfirmCutRequest)(nil),    // 44: tessera.v1.ConfirmCutRequest
 	(*ConfirmCutResponse)(nil),   // 45: tessera.v1.ConfirmCutResponse
-	(*WriteBaseRequest)(nil),     // 46: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 47: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),          // 48: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),          // 49: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),         // 50: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),       // 51: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 52: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 53: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 54: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 55: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 56: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 57: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 58: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 59: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 60: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 61: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 62: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 63: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 64: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 65: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 66: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 67: tessera.v1.ComparedReplica
-	nil,                          // 68: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 69: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 70: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 71: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Attempt)(nil), // 72: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 73: tessera.v1.RequestTrace.Event
+	(*FindWritesRequest)(nil),    // 46: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),   // 47: tessera.v1.FindWritesResponse
+	(*Region)(nil),               // 48: tessera.v1.Region
+	(*WriteBaseRequest)(nil),     // 49: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 50: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),          // 51: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),          // 52: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),         // 53: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),       // 54: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 55: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 56: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 57: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 58: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 59: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 60: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 61: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 62: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 63: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 64: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 65: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 66: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 67: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 68: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 69: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 70: tessera.v1.ComparedReplica
+	nil,                          // 71: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 72: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 73: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 74: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Attempt)(nil), // 75: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 76: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	68, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	71, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	69, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	72, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	70, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	73, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -5447,72 +5638,77 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
 	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	71, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	74, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	31, // 18: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	32, // 19: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	72, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	75, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
 	32, // 21: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	32, // 22: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	60, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	61, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	62, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	63, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	59, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	63, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	64, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	65, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	66, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	62, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
 	36, // 28: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
 	37, // 29: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	36, // 30: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
 	36, // 31: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	49, // 32: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	57, // 33: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	56, // 34: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	55, // 35: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	54, // 36: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	67, // 37: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 38: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	73, // 39: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	6,  // 40: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 41: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 42: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 43: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 44: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	26, // 45: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	29, // 46: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	33, // 47: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	35, // 48: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	51, // 49: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	53, // 50: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	65, // 51: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	40, // 52: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	42, // 53: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	44, // 54: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	46, // 55: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	48, // 56: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	38, // 57: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	3,  // 58: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 59: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 60: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 61: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 62: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 63: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	27, // 64: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	30, // 65: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	34, // 66: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	64, // 67: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	52, // 68: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	58, // 69: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	66, // 70: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	41, // 71: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	43, // 72: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	45, // 73: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	47, // 74: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	50, // 75: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	39, // 76: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	4,  // 77: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	59, // [59:78] is the sub-list for method output_type
-	40, // [40:59] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	48, // 32: tessera.v1.FindWritesResponse.logged:type_name -> tessera.v1.Region
+	48, // 33: tessera.v1.FindWritesResponse.archived:type_name -> tessera.v1.Region
+	48, // 34: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
+	52, // 35: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	60, // 36: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	59, // 37: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	58, // 38: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	57, // 39: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	70, // 40: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 41: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	76, // 42: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	6,  // 43: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 44: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 45: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 46: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 47: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	26, // 48: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	29, // 49: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	33, // 50: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	35, // 51: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	54, // 52: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	56, // 53: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	68, // 54: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	40, // 55: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	42, // 56: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	44, // 57: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	46, // 58: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	49, // 59: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	51, // 60: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	38, // 61: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	3,  // 62: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 63: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 64: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 65: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 66: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 67: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	27, // 68: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	30, // 69: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	34, // 70: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	67, // 71: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	55, // 72: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	61, // 73: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	69, // 74: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	41, // 75: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	43, // 76: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	45, // 77: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	47, // 78: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	50, // 79: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	53, // 80: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	39, // 81: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	4,  // 82: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	63, // [63:83] is the sub-list for method output_type
+	43, // [43:63] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -5546,8 +5742,9 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[49].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[50].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -5556,16 +5753,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[70].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

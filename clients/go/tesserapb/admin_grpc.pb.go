@@ -34,6 +34,7 @@ const (
 	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
 	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
 	Admin_ConfirmCut_FullMethodName   = "/tessera.v1.Admin/ConfirmCut"
+	Admin_FindWrites_FullMethodName   = "/tessera.v1.Admin/FindWrites"
 	Admin_WriteBase_FullMethodName    = "/tessera.v1.Admin/WriteBase"
 	Admin_Load_FullMethodName         = "/tessera.v1.Admin/Load"
 	Admin_Purge_FullMethodName        = "/tessera.v1.Admin/Purge"
@@ -58,6 +59,7 @@ type AdminClient interface {
 	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
 	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
 	ConfirmCut(ctx context.Context, in *ConfirmCutRequest, opts ...grpc.CallOption) (*ConfirmCutResponse, error)
+	FindWrites(ctx context.Context, in *FindWritesRequest, opts ...grpc.CallOption) (*FindWritesResponse, error)
 	WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error)
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeResponse, error)
@@ -221,6 +223,16 @@ func (c *adminClient) ConfirmCut(ctx context.Context, in *ConfirmCutRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) FindWrites(ctx context.Context, in *FindWritesRequest, opts ...grpc.CallOption) (*FindWritesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindWritesResponse)
+	err := c.cc.Invoke(ctx, Admin_FindWrites_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteBaseResponse)
@@ -270,6 +282,7 @@ type AdminServer interface {
 	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
 	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
 	ConfirmCut(context.Context, *ConfirmCutRequest) (*ConfirmCutResponse, error)
+	FindWrites(context.Context, *FindWritesRequest) (*FindWritesResponse, error)
 	WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error)
 	Load(context.Context, *LoadRequest) (*LoadResponse, error)
 	Purge(context.Context, *PurgeRequest) (*PurgeResponse, error)
@@ -327,6 +340,9 @@ func (UnimplementedAdminServer) CutNow(context.Context, *CutNowRequest) (*CutNow
 }
 func (UnimplementedAdminServer) ConfirmCut(context.Context, *ConfirmCutRequest) (*ConfirmCutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmCut not implemented")
+}
+func (UnimplementedAdminServer) FindWrites(context.Context, *FindWritesRequest) (*FindWritesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindWrites not implemented")
 }
 func (UnimplementedAdminServer) WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteBase not implemented")
@@ -628,6 +644,24 @@ func _Admin_ConfirmCut_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FindWrites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindWritesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FindWrites(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FindWrites_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FindWrites(ctx, req.(*FindWritesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_WriteBase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WriteBaseRequest)
 	if err := dec(in); err != nil {
@@ -748,6 +782,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmCut",
 			Handler:    _Admin_ConfirmCut_Handler,
+		},
+		{
+			MethodName: "FindWrites",
+			Handler:    _Admin_FindWrites_Handler,
 		},
 		{
 			MethodName: "WriteBase",

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId, Timestamp};
 
-use crate::{Archive, Error, Note, NoteKind, Result};
+use crate::{Archive, Error, Note, NoteKind, Region, Result};
 
 /// The content of a [`NoteKind::Owed`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,21 @@ impl Archive {
             Err(Error::Missing { .. }) => Ok(None),
             read => read.map(Some),
         }
+    }
+
+    /// What it lacks of the times that this node may owe, the future included. Those before its first base do not count.
+    pub fn lacks_of(&self, node: NodeId) -> Result<Vec<Region>> {
+        let parts = self.parts(Timestamp::MAX, &mut Err)?;
+        let oldest = RangeMap::from_iter(parts.iter().rev().map(|part| (part.cells.clone(), part.from)));
+        let mut from = oldest.iter().map(|(_, &from)| from).fold(self.pruned_before()?, Ord::max);
+        for note in self.notes(NoteKind::Owed)?.into_iter().rev() {
+            if note.number > from.0 && self.debtor(note)?.is_some_and(|debtor| debtor.node == node) {
+                from = Timestamp(note.number);
+            }
+        }
+        let gaps =
+            self.survey(from, &mut Err, |_, _, _| Ok(()))?.breaks(&Region::all_keys(from..Timestamp::MAX));
+        Ok(gaps.into_iter().map(|gap| gap.region).collect())
     }
 
     /// The names of the members that may yet ship something from before this time. `None` if no node has passed it.

@@ -33,6 +33,7 @@ use tokio::sync::{Semaphore, oneshot};
 pub use self::access::{ArchiveAccess, ShippingError};
 use self::known::Known;
 pub use self::known::{Base, SpanStatus};
+pub use self::owed::FoundWrites;
 pub use self::settings::ArchivedSettings;
 use crate::inbox::{Command, Inbox};
 use crate::process::Process;
@@ -81,6 +82,12 @@ impl Archiver {
             log_losses: link.with_log(Changelog::losses)?,
             spans,
         })
+    }
+
+    /// It also reads the archive, from the oldest time that the `debtor` may owe, if there is one.
+    pub fn find_writes(&self, debtor: Option<NodeId>) -> Result<FoundWrites, ShippingError> {
+        let link = self.link.lock().clone().ok_or(ShippingError::NoLog)?;
+        owed::find_writes(&link, debtor)
     }
 
     /// Has the node write a base of the span that begins at this time or later, unless it knows of one.

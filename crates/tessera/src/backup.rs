@@ -4,6 +4,7 @@ mod access;
 mod confirm;
 mod control;
 mod health;
+mod last_copy;
 mod newest;
 mod restorable;
 pub mod time;
@@ -15,7 +16,8 @@ use anyhow::Result;
 use tessera_archive::Checkpoint;
 
 pub use self::access::{Access, Counts, Source, exit_of, to_stdout};
-pub use self::health::{ArchiveStatus, has_leftovers, warn_of_unshipped_writes};
+pub use self::health::ArchiveStatus;
+pub use self::last_copy::{check_removal, warn_of_unshipped_writes};
 pub use self::newest::newest;
 use crate::common::Common;
 

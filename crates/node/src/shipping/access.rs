@@ -40,6 +40,8 @@ pub enum ShippingError {
     MissedRemoval,
     #[error("the change log cannot be read: {0}")]
     Log(std::io::Error),
+    #[error("the node has no change log, or cannot write it")]
+    NoLog,
     #[error("a restore of what was shipped would fail: {0}")]
     Unrestorable(tessera_archive::Error),
 }

@@ -1,18 +1,40 @@
-//! Keeps a note in the archive of the oldest time that this node may yet ship. By those, a feed tells a gap from a backlog.
+//! Keeps a note in the archive of the oldest time that this node may yet ship. By those, a feed tells a gap from a backlog,
+//! and a removal knows which writes to look for elsewhere.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tessera_archive::{Archive, Debtor, Note, Result};
 use tessera_map::ClusterVersion;
-use tessera_model::Timestamp;
+use tessera_model::{NodeId, Timestamp};
+use tessera_protocol::backup::{Region, Regions};
 
-use super::Link;
+use super::{Link, ShippingError};
 use crate::inbox::Command;
 
 /// A note is renewed after so many ticks, and at least as many seconds.
 const RENEWAL_TICKS: u32 = 5;
 const WAKE_EVERY: Duration = Duration::from_secs(1);
+
+pub struct FoundWrites {
+    /// What the node can ship, now or once that is resolved.
+    pub logged: Regions,
+    /// As far as it knows.
+    pub archived: Regions,
+    /// By a look at the archive.
+    pub lacking: Regions,
+}
+
+pub(super) fn find_writes(link: &Link, debtor: Option<NodeId>) -> Result<FoundWrites, ShippingError> {
+    let known = link.with_log(|log| Some((log.owed(link.since)?, log.archived(link.since))));
+    let (logged, archived) = known.flatten().ok_or(ShippingError::NoLog)?;
+    let lacking = match debtor {
+        Some(node) => link.access.open(&link.map(), &link.destination())?.lacks_of(node)?,
+        None => vec![],
+    };
+    let lacking = lacking.into_iter().map(|it| Region { span: it.span, times: it.times }).collect();
+    Ok(FoundWrites { logged, archived, lacking })
+}
 
 pub(super) fn keep_noted(link: &Link) {
     let (mut tried_at, mut notes) = (None::<Instant>, Vec::new());

@@ -5,8 +5,9 @@ use std::time::Duration;
 use tessera_api::pb;
 use tessera_archive::{Error, Probe};
 use tessera_map::{ClusterVersion, Destination, Map};
-use tessera_model::Timestamp;
-use tessera_node::{ArchiveAccess, ArchiveStatus, Handle, ShippingError, SpanStatus};
+use tessera_model::{NodeId, Timestamp};
+use tessera_node::{ArchiveAccess, ArchiveStatus, FoundWrites, Handle, ShippingError, SpanStatus};
+use tessera_protocol::backup::{Region, Regions};
 use tonic::Status;
 
 pub fn destination(map: &Map, access: &ArchiveAccess, asked: &pb::Archive) -> Result<Destination, Status> {
@@ -51,6 +52,26 @@ pub async fn confirm(node: Handle, map: Map, request: pb::ConfirmCutRequest) -> 
         }
         error => Status::unavailable(error.to_string()),
     })
+}
+
+pub async fn find_writes(
+    node: Handle,
+    request: pb::FindWritesRequest,
+) -> Result<pb::FindWritesResponse, Status> {
+    let work = move || node.archiver().find_writes(request.owed_by.map(NodeId));
+    let FoundWrites { logged, archived, lacking } =
+        tessera_access::on_own_thread("ship-find", work)
+            .await?
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+    let region = |Region { span, times }| pb::Region {
+        start: span.start.to_vec().into(),
+        end: span.end.to_vec().into(),
+        from: times.start.0,
+        to: times.end.0,
+    };
+    let [logged, archived, lacking] =
+        [logged, archived, lacking].map(|all: Regions| all.iter().map(region).collect());
+    Ok(pb::FindWritesResponse { logged, archived, lacking })
 }
 
 pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status> {

@@ -7,6 +7,7 @@ mod old_archives;
 mod parking;
 pub mod place;
 mod refusals;
+mod removals;
 mod restoring;
 mod storms;
 

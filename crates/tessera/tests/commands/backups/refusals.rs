@@ -26,10 +26,11 @@ async fn only_an_administrator_sets_an_archive_and_only_one_that_the_nodes_accep
                 .unwrap_err(),
             admin.probe_archive(probe).await.unwrap_err(),
             admin.confirm_cut(pb::ConfirmCutRequest::default()).await.unwrap_err(),
+            admin.find_writes(pb::FindWritesRequest::default()).await.unwrap_err(),
             admin.cut_now(pb::CutNowRequest {}).await.unwrap_err(),
             admin.write_base(pb::WriteBaseRequest { range: 1, from: 0 }).await.unwrap_err(),
         ];
-        assert_eq!(refusals.map(|refusal| refusal.code()), [Code::PermissionDenied; 5]);
+        assert_eq!(refusals.map(|refusal| refusal.code()), [Code::PermissionDenied; 6]);
     }
     for outside in ["-2", "/../other"] {
         dev.refuses(&format!("backup start --to {}{outside}", place.url), 4, "to its --archives");

@@ -1,0 +1,61 @@
+//! Nodes that do not answer, and are removed.
+
+use super::*;
+
+fn kill(dev: &Dev, name: &str) {
+    dev.signal(name, Signal::KILL);
+    dev.wait_for_end(name);
+}
+
+/// Moves the only range to these nodes.
+fn place_on(dev: &Dev, wanted: [&str; 3]) {
+    let range = dev.ranges().remove(0);
+    let holders = strings(&range["replicas"]);
+    let leavers = holders.iter().filter(|node| !wanted.contains(node));
+    for (from, to) in leavers.zip(wanted.iter().filter(|node| !holders.contains(node))) {
+        dev.run(&format!("range move {} --from {from} --to {to}", range["id"])).succeeds();
+    }
+}
+
+#[test]
+fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes() {
+    let (mut place, old) = (Place::folder(), ["n4", "n5", "n6"]);
+    let (dev, mut bank, first) = start("--nodes 6 --zones 1 --ranges 1", &place);
+    dev.run("settings --autopilot paused").succeeds();
+    place_on(&dev, old);
+    place.go_away();
+    bank.wait_for_transfers(100);
+    bank.close();
+    let drains = old.map(|name| dev.spawn(["node", "drain", name]));
+    drains.into_iter().for_each(|mut drain| drop(drain.wait().succeeds()));
+    old.into_iter().for_each(|name| kill(&dev, name));
+    dev.run("node remove n4").fails(4, "may have the last copy of unshipped writes");
+    place.come_back();
+    back_up(&dev, &bank, "now");
+    dev.run("node remove n4").fails(4, "may have the last copy of unshipped writes");
+
+    let mut feed = place.spawn(&format!("feed --since {first}"));
+    eventually("the feed names them", || feed.stderr().contains("may yet ship these").then_some(()));
+    let _revived = start_again(&dev, "n5", &place);
+    eventually("it is removed", || (dev.run("node remove n4").code == Some(0)).then_some(()));
+    let last = back_up(&dev, &bank, "stop");
+    assert!(place.window().contains(&first) && !feed.has_ended());
+    assert_exports(&place, &bank, [bank.acknowledged(), last]);
+}
+
+#[test]
+fn a_dead_node_whose_fellows_have_its_writes_is_removed_though_the_archive_is_away() {
+    let mut place = Place::folder();
+    let (dev, mut bank, first) = start("--nodes 4 --zones 1 --ranges 1", &place);
+    dev.run("settings --autopilot paused").succeeds();
+    place_on(&dev, ["n2", "n3", "n4"]);
+    place.go_away();
+    bank.wait_for_transfers(100);
+    bank.close();
+    kill(&dev, "n4");
+    dev.run("node drain n4").succeeds();
+    dev.run("node remove n4").succeeds();
+    place.come_back();
+    back_up(&dev, &bank, "stop");
+    assert!(place.window().contains(&first));
+}

@@ -51,7 +51,7 @@ pub use probe::Probe;
 pub use progress::Progress;
 pub use prune::Pruned;
 pub use read::cut::Cut;
-pub use read::end::{Beyond, End};
+pub use read::end::{Beyond, End, raggedness};
 pub use read::feed::{Cursor, Event, Feed, FeedOptions, Transaction};
 pub use read::newest_parts::FoundPart;
 pub use read::plan::Planned;

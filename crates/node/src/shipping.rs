@@ -232,7 +232,7 @@ struct Link {
     meters: Arc<Meters>,
     known: Mutex<Known>,
     /// For each [`Job`].
-    failures: [Mutex<Option<String>>; 3],
+    failures: [Mutex<Option<String>>; 4],
     line: Mutex<Line>,
 }
 
@@ -247,6 +247,7 @@ enum Job {
     Slices,
     Bases,
     Audit,
+    Deferred,
 }
 
 impl Link {

@@ -31,22 +31,22 @@ pub enum Beyond {
     Writes(Vec<(Span, Timestamp)>),
 }
 
-impl Archive {
-    /// How far the ends of healthy ranges lie apart. One that moves ships between ticks, and a holder takes over a tick to step in
-    /// for another.
-    pub fn raggedness(&self) -> Duration {
-        self.tick().max(Duration::from_secs(1)) * 2 + Duration::from_secs(3)
-    }
+/// How far the ends of healthy ranges lie apart. One that moves ships between ticks, and a holder takes over a tick to step in
+/// for another.
+pub fn raggedness(tick: Duration) -> Duration {
+    tick.max(Duration::from_secs(1)) * 2 + Duration::from_secs(3)
+}
 
+impl Archive {
     /// A survey may list one period before a slice is stored in it, and the next after that slice's successor.
-    /// So a gap is looked for twice.
-    pub fn end(&self) -> Result<End> {
-        let look = || despite_deletions(|| self.find_end());
+    /// So a gap is looked for twice. The tick is the last that its cluster had.
+    pub fn end(&self, tick: Duration) -> Result<End> {
+        let look = || despite_deletions(|| self.find_end(tick));
         look().and_then(|end| if let Beyond::Gap(_) = end.beyond { look() } else { Ok(end) })
     }
 
     /// The time and the gaps come from one survey, so that an object which it missed cannot pass for the end.
-    fn find_end(&self) -> Result<End> {
+    fn find_end(&self, tick: Duration) -> Result<End> {
         let newest = self.survey_newest()?;
         let at = *newest.window.end();
         let is_closed =
@@ -56,7 +56,7 @@ impl Archive {
             breaks.into_iter().partition(|gap| gap.region.times.end == Timestamp::MAX);
         // What was shipped since the survey does not count.
         let last = ends.iter().map(|end| end.region.times.start).max().unwrap_or(at);
-        let ragged_until = at + self.raggedness();
+        let ragged_until = at + raggedness(tick);
         let beyond = if let Some(gap) = gaps.into_iter().min_by_key(|gap| gap.region.times.start) {
             Beyond::Gap(gap)
         } else if newest.last_base > ragged_until || self.has_writes(&Region::all_keys(ragged_until..last))? {

@@ -20,7 +20,7 @@ fn later_writes_of_some_keys_are_told_from_a_ragged_end() {
     let beyond_after = |seconds: std::ops::Range<u64>, writes: &[Write]| {
         let [_, upper] = halves(seconds.start * SECOND..seconds.end * SECOND);
         ship(&archive, 1, upper, writes);
-        let end = archive.end().unwrap();
+        let end = archive.end(archive.tick()).unwrap();
         assert_eq!((end.at, end.is_closed), (Timestamp(SECOND), false));
         end.beyond
     };
@@ -41,7 +41,7 @@ fn the_ragged_end_is_as_long_as_the_tick_needs() {
     ship(&archive, 1, all(10..30 * SECOND), &[]);
     let [_, moving] = halves(30 * SECOND..60 * SECOND);
     ship(&archive, 1, moving, &[put(59 * SECOND, "z", "1")]);
-    assert_eq!(archive.end().unwrap().beyond, Beyond::RaggedEnd);
+    assert_eq!(archive.end(archive.tick()).unwrap().beyond, Beyond::RaggedEnd);
 }
 
 #[test]

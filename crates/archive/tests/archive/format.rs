@@ -65,9 +65,9 @@ fn the_note_that_closes_an_archive_is_read_and_written_as_it_was() {
     let folder = folder();
     unpack(SAMPLE, folder.path());
     let archive = Archive::open(&url(folder.path()), options()).unwrap();
-    assert!(!archive.end().unwrap().is_closed);
+    assert!(!archive.end(archive.tick()).unwrap().is_closed);
     unpack(CLOSED, folder.path());
-    assert!(archive.end().unwrap().is_closed);
+    assert!(archive.end(archive.tick()).unwrap().is_closed);
     // It would store a second object if it wrote another, and fail if it read this one otherwise.
     let before = files(folder.path());
     archive.put_note(NoteKind::Closed, 20, &[]).unwrap();

@@ -41,7 +41,7 @@ fn every_reader_passes_idle_times_or_begins_within_them() {
     let [first, second, third] = with_a_jump(&archive);
     assert_eq!(restorable(&archive), [10..=LATER + 50]);
     assert_eq!(problems(&archive), [""; 0]);
-    assert_eq!(archive.end().unwrap().at, Timestamp(LATER + 50));
+    assert_eq!(archive.end(archive.tick()).unwrap().at, Timestamp(LATER + 50));
     assert_eq!(cut(&archive, 3000).unwrap(), [row(&first)]);
     assert_eq!(cut(&archive, 70_000).unwrap(), [&first, &second].map(row));
     let planned = archive.plan(&[Span::data()], Timestamp(LATER + 50)).unwrap();

@@ -42,6 +42,11 @@ pub enum ShippingError {
     Log(std::io::Error),
     #[error("the node has no change log, or cannot write it")]
     NoLog,
+    #[error(
+        "the clocks have passed a very long time without a write. Later writes are shipped, but the feed waits there, \
+         and the change logs grow, until `tessera upgrade finalize`"
+    )]
+    Deferred,
     #[error("a restore of what was shipped would fail: {0}")]
     Unrestorable(tessera_archive::Error),
 }

@@ -24,12 +24,24 @@ pub struct ArchivedSettings {
     pub removed_names: Vec<String>,
     #[serde(default)]
     pub revoked: Revoked,
+    /// Unless it is that with which the archive was begun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tick_ms: Option<u32>,
 }
 
 impl ArchivedSettings {
     /// The newest, whatever time is restored, so that no removed node comes back. An import has none.
     pub fn read(archive: &Archive) -> tessera_archive::Result<Option<Self>> {
         Ok(Self::read_after(archive, None)?.map(|(_, settings)| settings))
+    }
+
+    /// The newest that the archive knows of. Rows can be read without the settings, so damage to those is no error here.
+    pub fn last_tick(archive: &Archive) -> tessera_archive::Result<Duration> {
+        let tick_ms = match Self::read(archive) {
+            Err(tessera_archive::Error::Damaged { .. }) => None,
+            read => read?.and_then(|settings| settings.tick_ms),
+        };
+        Ok(tick_ms.map_or(archive.tick(), |ms| Duration::from_millis(ms.into())))
     }
 
     /// `None` if that is unknown, since the archive's cluster has yet to store its settings, or they have gone.
@@ -67,7 +79,7 @@ impl SettingsNote {
     /// Fails if the archive knows of more removals than this map. Brings its note up to date if the map is newer.
     pub fn check(&mut self, archive: &Archive, map: &Map) -> Result<(), ShippingError> {
         if self.content.0 != map.epoch() {
-            let (_, earlier) = std::mem::replace(&mut self.content, (map.epoch(), encode(map)));
+            let (_, earlier) = std::mem::replace(&mut self.content, (map.epoch(), encode(archive, map)));
             self.checked_at.take_if(|_| earlier != self.content.1);
         }
         if self.checked_at.is_some_and(|at| at.elapsed() < CHECKED_EVERY) {
@@ -89,13 +101,15 @@ impl SettingsNote {
     }
 }
 
-fn encode(map: &Map) -> Vec<u8> {
+fn encode(archive: &Archive, map: &Map) -> Vec<u8> {
     let (settings, removed_names) = (map.settings().clone(), map.removed_names().map(String::from).collect());
+    let tick = map.archive().map(|set| set.destination.tick).filter(|&tick| tick != archive.tick());
     let kept = ArchivedSettings {
         settings,
         verify_all_writes: map.verifies_all_writes(),
         removed_names,
         revoked: map.revoked().clone(),
+        tick_ms: tick.map(|tick| tick.as_millis() as u32),
     };
     serde_json::to_vec(&kept).expect("it has only names and numbers")
 }

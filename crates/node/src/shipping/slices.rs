@@ -7,7 +7,7 @@ use parking_lot::RwLockReadGuard;
 use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, WriteView};
 use tessera_map::ClusterVersion;
 use tessera_model::{Span, Timestamp};
-use tessera_protocol::backup::{Ending, Order, Region};
+use tessera_protocol::backup::{Ending, Order, Region, Regions};
 use tessera_store::{Changelog, Parked, Shipment};
 
 use super::known::between;
@@ -20,6 +20,8 @@ use crate::Meter;
 pub const RECEIPTS_MAX: usize = 1024;
 /// A range that was resumed leaves a gap in the slices, so no object needs a mark for that.
 pub const NEVER_RESUMED: Timestamp = Timestamp(0);
+/// Below cluster version 9 each period takes an object. A longer time without a write waits for the upgrade.
+const EMPTY_PERIODS_MAX: u32 = 2500;
 
 struct Shipper<'a> {
     link: &'a Link,
@@ -27,10 +29,18 @@ struct Shipper<'a> {
     settings: SettingsNote,
     /// Those of the last object.
     spans: Vec<Span>,
+    /// Those that wait for cluster version 9.
+    deferred: Regions,
 }
 
 pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
-    let mut shipper = Shipper { link, receipts, settings: SettingsNote::default(), spans: vec![] };
+    let mut shipper = Shipper {
+        link,
+        receipts,
+        settings: SettingsNote::default(),
+        spans: vec![],
+        deferred: Regions::default(),
+    };
     let (mut catch_up, mut rest, mut backlog) = (CatchUp::new(false), Rest::default(), Backlog::default());
     for order in orders {
         let Some(order) = rest.take_before(order) else {
@@ -38,6 +48,7 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
             continue;
         };
         let (order, stopwatch) = (Order { bytes: catch_up.bytes(order.bytes), ..order }, Stopwatch::start());
+        let order = shipper.without_deferred(order);
         let done = link.note(Job::Slices, shipper.carry_out(&order));
         let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
         let oldest = regions.iter().map(|region| (region.times.start, region.times.end)).min();
@@ -63,6 +74,15 @@ impl<'a> Shipper<'a> {
         Ok(archive)
     }
 
+    fn without_deferred(&mut self, mut order: Order) -> Order {
+        if self.link.map.lock().version() >= ClusterVersion::V9 {
+            self.deferred = Regions::default();
+        }
+        self.link.note(Job::Deferred, self.deferred.is_empty().then_some(()).ok_or(ShippingError::Deferred));
+        self.deferred.iter().for_each(|region| order.left_to_others.add(&region));
+        order
+    }
+
     fn carry_out(&mut self, order: &Order) -> Result<(Vec<Region>, Ending), ShippingError> {
         let (link, archive) = (self.link, self.open());
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
@@ -71,6 +91,14 @@ impl<'a> Shipper<'a> {
             return archive.map(|_| (vec![], Ending::Failed));
         };
         if link.map().version() < ClusterVersion::V9 {
+            let regions = shipment.slices.iter().map(|slice| &slice.region);
+            let long = Vec::from_iter(
+                regions.filter(|it| it.times.start + period * EMPTY_PERIODS_MAX < it.times.end),
+            );
+            if !long.is_empty() {
+                long.into_iter().for_each(|region| self.deferred.add(region));
+                return Ok((vec![], Ending::More));
+            }
             shipment.end_with_period(period);
         }
         let is_idle = shipment.is_idle(period);

@@ -4,8 +4,9 @@ use std::thread::sleep;
 use std::time::Instant;
 
 use anyhow::Result;
-use tessera_archive::{Archive, Beyond, End};
+use tessera_archive::{Archive, Beyond, End, raggedness};
 use tessera_model::{Span, Timestamp};
+use tessera_node::ArchivedSettings;
 
 use super::time;
 use crate::exit::Exit;
@@ -18,7 +19,7 @@ const LATER_WRITES: &str = "the archive has later writes, but not for all keys, 
 
 /// It gives up later writes only at the archive's ragged end, and says so.
 pub fn newest(archive: &Archive) -> Result<Timestamp> {
-    let End { at, is_closed, beyond } = archive.end()?;
+    let End { at, is_closed, beyond } = archive.end(ArchivedSettings::last_tick(archive)?)?;
     let shown = time::show(at);
     let refuse = |why: String, details: String| {
         Err(Exit::Refused.because(format!("{why}, or give up all after {shown} with --at {at}{details}")))
@@ -49,9 +50,10 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
 
 /// Says which keys hold back the newest time, if the others have later writes and they are not catching up.
 pub fn held_back(archive: &Archive) -> Result<Option<String>> {
-    let (mut end, began) = (archive.end()?, Instant::now());
+    let tick = ArchivedSettings::last_tick(archive)?;
+    let (mut end, began) = (archive.end(tick)?, Instant::now());
     // A range that is catching up ships something in that time.
-    let (first, patience) = (end.at, archive.raggedness() * 2);
+    let (first, patience) = (end.at, raggedness(tick) * 2);
     while let Beyond::Writes(reaches) = &end.beyond
         && end.at == first
     {
@@ -59,7 +61,7 @@ pub fn held_back(archive: &Archive) -> Result<Option<String>> {
             return Ok(Some(format!("{LATER_WRITES}{}", describe(reaches))));
         }
         sleep(patience / 4);
-        end = archive.end()?;
+        end = archive.end(tick)?;
     }
     Ok(None)
 }

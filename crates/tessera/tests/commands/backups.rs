@@ -10,6 +10,7 @@ mod refusals;
 mod removals;
 mod restoring;
 mod storms;
+mod ticks;
 
 use std::fs;
 
@@ -268,6 +269,7 @@ fn after_a_gap_two_holders_write_new_bases_unasked() {
     bank.close();
     let last = back_up(&dev, &bank, "now");
     place.run(&format!("export --at {lost}")).fails(4, "the archive lacks the writes");
+    place.run(&format!("feed --since {first}")).fails(4, "--acknowledge");
     assert_exports(&place, &bank, [first, last]);
     place.run("backup prune --keep 0s").succeeds();
     assert!(*place.window().start() > lost);

@@ -16,10 +16,12 @@ use super::{Job, Link, ShippingError};
 const TURN_TICKS: u32 = 10;
 /// It rests for at least so many times as long as it took.
 const REST_FACTOR: u32 = 50;
+/// A request that has hung, or a wait for a core, says nothing of its cost. So no more than this counts for each byte that it read.
+const COST_OF_A_BYTE_MAX: Duration = Duration::from_micros(4);
 const WAKE_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) fn keep(link: &Link) {
-    let (mut ended, mut took, mut asked) = (Instant::now(), Duration::ZERO, Timestamp(0));
+    let (mut ended, mut took, mut asked) = (Instant::now(), Duration::ZERO, Vec::new());
     while link.line.lock().inbox.is_some() {
         thread::sleep(WAKE_EVERY);
         let Some(archive) = link.archive.get() else { continue };
@@ -29,11 +31,10 @@ pub(super) fn keep(link: &Link) {
         let is_due =
             if link.is_failing(Job::Slices) { has_mended_label(archive) } else { ended.elapsed() >= rest };
         if is_due {
-            let (began, result) = (Instant::now(), audit(link, archive, &mut asked));
-            // A request that has hung says nothing of an audit's cost.
-            if !result.as_ref().is_err_and(Error::is_of_access) {
-                took = began.elapsed();
-            }
+            let (began, read_before) = (Instant::now(), archive.read_bytes());
+            let result = audit(link, archive, &mut asked);
+            took =
+                began.elapsed().min(COST_OF_A_BYTE_MAX.mul_f64((archive.read_bytes() - read_before) as f64));
             link.note(Job::Audit, result.map_err(ShippingError::Unrestorable));
             ended = Instant::now();
         }
@@ -48,25 +49,30 @@ fn has_mended_label(archive: &Archive) -> bool {
     has_mended
 }
 
-/// `asked` is the earliest start of the bases that it has last asked for.
-fn audit(link: &Link, archive: &Archive, asked: &mut Timestamp) -> Result<(), Error> {
-    let (mut claims, mut oldest_base) = (BTreeMap::<Timestamp, Vec<Span>>::new(), Timestamp::MAX);
+/// `asked` are the spans whose bases it has asked for, since all that it had asked for before were written.
+fn audit(link: &Link, archive: &Archive, asked: &mut Vec<Span>) -> Result<(), Error> {
+    let (mut claims, mut is_mending) = (BTreeMap::<Timestamp, Vec<Span>>::new(), false);
     for duty in link.duties().into_iter().flatten().filter(|duty| duty.ships) {
-        let both = link.known.lock().base(&duty).zip(duty.archived);
-        if let Some((base, archived)) = both.filter(|(base, archived)| base.times.end <= archived.end) {
-            oldest_base = oldest_base.min(base.times.start);
+        let mut known = link.known.lock();
+        is_mending |= known.owed(&duty).is_some();
+        let both = known.base(&duty).zip(duty.archived);
+        if let Some((_, archived)) = both.filter(|(base, archived)| base.times.end <= archived.end) {
             claims.entry(archived.end).or_default().push(duty.span);
         }
     }
+    if !is_mending {
+        asked.clear();
+    }
     let result = claims.iter().try_for_each(|(&at, spans)| archive.confirm(spans, at));
-    if let Err(Error::Gap(gap)) = &result
-        && oldest_base >= *asked
-    {
-        tracing::error!(%gap, "the archive has lost objects, so this node writes new bases");
+    if let Err(Error::Gap(gap)) = &result {
+        if asked.is_empty() {
+            tracing::error!(%gap, "the archive has lost objects, so this node writes new bases");
+        }
         // An object has slices of all that its node ships, so the first gap is seldom the only one.
-        for (&at, spans) in claims.iter().rev() {
+        for (at, mut spans) in claims {
+            spans.retain(|span| !asked.contains(span));
             spans.iter().for_each(|span| link.known.lock().ask_for(span, at));
-            *asked = at;
+            asked.append(&mut spans);
         }
     }
     result

@@ -103,21 +103,17 @@ impl Head {
     }
 
     /// The first of these bytes, with its length and its checksum.
-    pub fn decode(all: &[u8]) -> io::Result<(Self, u64, u64)> {
-        let parts = all.split_first_chunk().and_then(|(length, rest)| {
-            let (bytes, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            Some((bytes, rest.split_first_chunk()?)).filter(|_| !bytes.is_empty())
-        });
-        let (bytes, (&checksum, rest)) = parts.ok_or_else(|| unsound(io::ErrorKind::UnexpectedEof, all))?;
-        let checksum = u64::from_le_bytes(checksum);
-        let head = (xxh3_64(bytes) == checksum).then(|| postcard::from_bytes(bytes).ok()).flatten();
-        let head = head.ok_or_else(|| unsound(io::ErrorKind::InvalidData, all))?;
-        Ok((head, (all.len() - rest.len()) as u64, checksum))
+    pub fn decode(all: &[u8]) -> Option<(Self, u64, u64)> {
+        let (length, rest) = all.split_first_chunk()?;
+        let (bytes, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        let checksum = xxh3_64(bytes);
+        let rest = rest.strip_prefix(&checksum.to_le_bytes())?;
+        Some((postcard::from_bytes(bytes).ok()?, (all.len() - rest.len()) as u64, checksum))
     }
 }
 
 /// Its words show whether two reads have given the same wrong bytes.
-fn unsound(kind: io::ErrorKind, bytes: &[u8]) -> io::Error {
+pub fn unsound(kind: io::ErrorKind, bytes: &[u8]) -> io::Error {
     io::Error::new(kind, format!("a checksum is wrong, of bytes whose hash is {:016x}", xxh3_64(bytes)))
 }
 

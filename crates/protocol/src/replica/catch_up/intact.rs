@@ -1,7 +1,7 @@
 //! C4: how much of a straggler's change log a copy leaves intact.
 //!
 //! A copy brings writes that no log entry shows. While an attempt is stuck, no mark passes it, so all that was logged since would
-//! count for nothing. But below the replica's forgotten floors only their exceptions can be missing. Those that the copy lacks too
+//! count for nothing. But below the floors that the replica has reached, only their exceptions can be missing. Those that the copy lacks too
 //! will be applied here, and logged.
 
 use std::collections::BTreeSet;
@@ -26,9 +26,9 @@ pub(super) struct Draft {
 impl Draft {
     /// For a whole copy that replaces sound rows. `None` unless it says more than the marks have.
     pub fn of(context: &Context, ours: Holdings, copy: &History, remembered: &[Effect]) -> Option<Self> {
-        let forgotten = ours.floors.forgotten();
+        let reached = ours.floors.reached();
         context.map.archive().filter(|_| context.map.version() >= ClusterVersion::V9)?;
-        if ours.group.is_system() || !forgotten.has_exceptions() {
+        if ours.group.is_system() {
             return None;
         }
         let remembered = BTreeSet::from_iter(remembered.iter().map(|effect| effect.id));
@@ -39,7 +39,7 @@ impl Draft {
         };
         let mut draft = Self { until: Timestamp::MAX, tallied: BTreeSet::new() };
         for generation in ours.group.range.generations().map(|open| open.id) {
-            let floor = forgotten.of(generation);
+            let floor = reached.of(generation);
             draft.until = draft.until.min(floor.bound);
             let exceptions = floor.except.iter().map(|&attempt| ShareId { generation, attempt });
             for id in exceptions.filter(|&id| !ours.has_applied(id)) {
@@ -53,7 +53,7 @@ impl Draft {
                 }
             }
         }
-        (draft.until > forgotten.first_uncovered(&ours.group.range)).then_some(draft)
+        (draft.until > ours.floors.resolved(ours.group)).then_some(draft)
     }
 
     /// `None` until the rows are loaded.

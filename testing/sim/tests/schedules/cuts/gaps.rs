@@ -1,6 +1,7 @@
 //! Neither moves nor one lost disk leave a gap, whenever they come and whatever the clocks say.
 
 use tessera_model::{Value, Verdict};
+use tessera_sim::Versions;
 
 use super::super::tallies::{add, opened, verdict};
 use super::*;
@@ -168,4 +169,67 @@ fn a_question_ends_a_gap_that_the_clocks_will_not_pass_for_long() {
     cluster.run_for(FORGETTING * 2);
     reach_a_cut(&mut cluster);
     assert_eq!(cluster.archive_gaps().len(), 1);
+}
+
+/// Each replica in turn is away, and the next goes down the moment that it has installed its copy. Writes never pause.
+fn copy_to_all_in_haste(cluster: &mut Script, mut while_away: impl FnMut(&mut Script, u32)) {
+    let write = |cluster: &mut Script| {
+        add(cluster, 7, &[("k0", 1000)]);
+        cluster.run_for(ms(50));
+    };
+    for machine in 1..=3 {
+        cluster.kill(machine);
+        while_away(cluster, machine);
+        (0..160).for_each(|_| write(cluster));
+        let before = cluster.count(Event::CopyInstalled);
+        cluster.start(machine);
+        let is_back = (0..400).any(|_| {
+            write(cluster);
+            cluster.count(Event::CopyInstalled) > before
+        });
+        assert!(is_back);
+        write(cluster);
+    }
+}
+
+/// `C4-hasty-install`, `C4-log-begins-late`, `C4-intact-if-forgotten`. The log of 3 is of no use, so the other two must meet.
+#[test]
+fn quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
+    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.start_backup(OPERATOR, TICK);
+    withhold_parts(&mut cluster);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    cluster.run_for(FORGETTING * 2);
+    copy_to_all_in_haste(&mut cluster, |cluster, machine| {
+        if machine == 3 {
+            cluster.lift_all();
+        }
+    });
+    finish_without_a_gap(cluster);
+}
+
+/// `C4-copy-ends-at-the-tick`. Only version 9 lets a log vouch for more than its marks.
+#[test]
+fn copies_within_one_long_tick_leave_no_gap() {
+    for versions in [Versions::Previous, Versions::Newest] {
+        let mut cluster = opened(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        cluster.start_backup(OPERATOR, TICK);
+        cluster.start_backup(OPERATOR, TICK * 60);
+        let now = cluster.true_time();
+        cluster.run_for(Duration::from_nanos((now.round_down(TICK * 60) + TICK * 62).0 - now.0));
+        let before = cluster.count(Event::CopyInstalled);
+        for machine in 1..=3 {
+            cluster.kill(machine);
+            cluster.commit(7, &["k0x"]);
+            cluster.run_for(TICK * 8);
+            cluster.start(machine);
+            cluster.run_for(TICK * 4);
+            cluster.commit(7, &["k0x"]);
+            cluster.run_for(TICK * 6);
+        }
+        assert_eq!(cluster.count(Event::CopyInstalled), before + 3);
+        cluster.run_for(TICK * 60);
+        assert_eq!(cluster.archive_gaps(), []);
+        assert!(cluster.archived_until() > Some(now + TICK * 60));
+    }
 }

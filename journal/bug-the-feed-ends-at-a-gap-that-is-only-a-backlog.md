@@ -7,7 +7,7 @@ the feed called some writes lost, and advised skipping them. They arrived moment
 **Cause.** [The fix for real gaps](bug-the-feed-waits-for-ever-at-a-gap.md) brought it in. It took a range's slices to come oldest first, but only each node's do.
 The new holder shipped its short log at once, while the old holders' upload took over ten seconds.
 
-**Fix.** No longer wait would be right, since a backlog can take hours. So a node that still owes what it owed two ticks ago keeps a note below `slices/owed/`,
+**Fix.** No longer wait would be right, since a backlog can take hours. So a node that still owes what it owed two ticks ago keeps a note below `slices/.owed/`,
 renews it every ten ticks, and deletes it when it has caught up. A feed waits while such a note covers its time, even at an acknowledged gap.
 It stops believing one that was not renewed for sixty ticks. Ticks count as a second at least.
 

@@ -9,7 +9,7 @@
 //! ARCHIVE                                   the cluster's id, and the length of a period
 //! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
 //! slices/idle/TO-WRITER-LENGTH-HASH         slices without a write, which do (since cluster version 9)
-//! slices/owed/FROM-HASH                     a node has nothing more to ship from before that time (since cluster version 9)
+//! slices/.owed/FROM-HASH                    a node has nothing more to ship from before that time (since cluster version 9)
 //! bases/TO-WRITER-LENGTH-HASH               one part
 //! parked/TO-CHECKSUM                        a file of a node's change log
 //! notes/KIND/NUMBER-HASH                    settings, plans, and where the archive was pruned or closed

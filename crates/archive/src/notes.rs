@@ -38,8 +38,8 @@ impl NoteKind {
             Self::Plan => "notes/plan",
             Self::Pruned => "notes/pruned",
             Self::Closed => "notes/closed",
-            // Nodes may not delete below `notes/`.
-            Self::Owed => "slices/owed",
+            // Nodes may not delete below `notes/`. The dot keeps it apart from the periods.
+            Self::Owed => "slices/.owed",
         }
     }
 }

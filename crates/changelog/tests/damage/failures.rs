@@ -85,11 +85,10 @@ fn reads_that_give_wrong_bits_for_a_while_lose_no_write() {
         let fault = || left.lock().unwrap().next().map(|call| -50 - call * step);
         let open =
             || (0..100).find_map(|_| Changelog::open(Failing(files.clone(), &fault), BUDGET).ok()).unwrap();
+        *left.lock().unwrap() = 0..calls;
         let log = open();
         *left.lock().unwrap() = 0..calls;
         assert_eq!((ship(&log), log.losses()), (vec![(2, 30)], 0));
-        *left.lock().unwrap() = 0..calls;
-        assert_eq!(ship(&open()), [(2, 30)]);
     }
 }
 

@@ -8,7 +8,8 @@ whatever the tick. But a range that moves ships between ticks.
 
 **Fix.** The limit is two ticks and three seconds, and five seconds at least. Readers take the tick from the archive's period.
 
-**Cost.** With a long tick, a restore leaves out that much without refusing, and says so. The period is that of the first `backup start`,
-so after a tick was lengthened on the same archive the commands can still refuse, until the tick ends.
+**Cost.** With a long tick, a restore leaves out that much without refusing, and says so.
 
-**Test.** `ends::the_ragged_end_is_as_long_as_the_tick_needs` among the archive's tests.
+**A changed tick.** The period is that of the first `backup start`, so the commands still refused after a tick was lengthened. The archive's settings, which are JSON and may gain fields, now name a tick that differs.
+
+**Tests.** `ends::the_ragged_end_is_as_long_as_the_tick_needs` among the archive's tests, and `backups/ticks.rs` on real nodes.

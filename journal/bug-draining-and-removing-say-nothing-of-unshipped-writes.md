@@ -22,6 +22,4 @@ Both may wait a few ticks. The removal is refused even if another node has the s
 
 `backups::parking::a_node_is_not_removed_until_it_has_shipped_its_writes`.
 
-## What is open
-
-An independent, model-run test of the remaining leads removed drained nodes that were paused or stopped, with `removing-a-silent-node-says-nothing-of-its-unshipped-writes.py`. The command took no answer for no unshipped writes. It now warns, and says to keep the data folder. That is no fix: it does not refuse, since it cannot tell such a node from a dead one, whose removal must stay easy.
+A node that does not answer needed [another fix](bug-a-silent-node-is-removed-with-the-last-copy.md).

@@ -13,6 +13,6 @@ Two independent, model-run tests found that [the fix for copies beside a stuck p
 
 **Cost.** Such a start first reads the backlog, which is up to 1 GiB. That time was not measured.
 
-**What is open.** A backlog is not synced, and has a budget. After a power cut or a long absence a straggler still takes a copy, and the same orders of faults leave a gap. The first script shows it with `NO_BACKLOG=1`. Only a log that travels with the copy would close that.
+**What was left.** A backlog is not synced, and has a budget. After a power cut or a long absence a straggler still takes a copy, which needed [another fix](bug-copies-in-quick-succession-leave-a-gap.md).
 
 **Test.** `stragglers_whose_fellows_have_restarted_log_what_they_missed` in the simulator's scripts, with the mutant `C4-restart-drops-the-backlog`.

@@ -9,4 +9,4 @@ With a tick of a minute, each of three nodes was killed once and took a copy. Th
 
 **Cost.** One more slice for each such copy. A log still ends at its replica's floors, which trail its writes by about a second.
 
-**Test.** The script above. A script for the simulator passed without the fix too, for a reason that was not found, and was dropped.
+**Test.** `copies_within_one_long_tick_leave_no_gap` in the simulator's scripts, with the mutant `C4-copy-ends-at-the-tick`.

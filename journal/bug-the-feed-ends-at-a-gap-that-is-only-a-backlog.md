@@ -16,7 +16,6 @@ It stops believing one that was not renewed for sixty ticks. Ticks count as a se
 **Cost.** The note is a new form, so nodes write it only under version 9. Until then a feed can still end too soon, and its cursor stays good.
 A dead node's note delays the error at a real gap by a minute, until a prune deletes it. A node that cannot reach the archive counts as down.
 
-**What is open.** If the bucket leaves requests unanswered, a node's upload and its note both hang for 30 s, and the feed gives up after ten.
-An independent, model-run test of this fix showed that, with `the-feed-calls-writes-lost-whose-upload-hangs-for-a-while.py`.
+**What failed.** A node whose requests hang cannot write its note either. [A later fix](bug-the-feed-calls-writes-lost-whose-upload-hangs.md) replaced this rule.
 
 **Test.** `gaps::a_feed_waits_at_a_gap_for_as_long_as_a_node_says_that_it_owes_that_time` among the archive's tests. The two scripts test the nodes' side.

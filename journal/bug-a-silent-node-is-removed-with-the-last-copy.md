@@ -1,0 +1,14 @@
+# A silent node was removed with the last copy of unshipped writes
+
+An independent, model-run test of the remaining leads found it, with `removing-a-silent-node-says-nothing-of-its-unshipped-writes.py`.
+Three holders were drained while the bucket was away, and then suspended. Each removal succeeded, and the archive got a gap.
+
+**Cause.** `node remove` asked only the node itself. A first fix added a warning, since it could not tell such a node from a dead one whose fellows have everything.
+
+**Fix.** For a silent node, the command asks all others which keys and times their logs have, by the new call `FindWrites`. One of them also reads what the archive lacks, from
+the silent node's last note on. The removal is refused unless the logs have all of that. If no node can read the archive, all other members must answer, and their logs must go on from what they know to be archived.
+
+**Cost.** A refusal takes three ticks and five seconds, and up to 40 seconds more if the archive hangs. Below version 9 there are no notes, so any gap since the oldest base needs `--force`.
+While a node of release 0.8.0 runs, the command still only warns.
+
+**Tests.** `backups/removals.rs`, for the refusal and for the dead node that may go.

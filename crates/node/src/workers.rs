@@ -86,6 +86,17 @@ impl<'scope, 'env, Job: Send + 'scope> Workers<'scope, 'env, Job> {
         }
         let mut state = self.shared.state.lock();
         state.jobs.extend(jobs);
+        self.staff(state)
+    }
+
+    /// The same, but ahead of the jobs that wait.
+    pub fn give_first(&self, jobs: Vec<Job>) -> Result<(), Error> {
+        let mut state = self.shared.state.lock();
+        jobs.into_iter().rev().for_each(|job| state.jobs.push_front(job));
+        self.staff(state)
+    }
+
+    fn staff(&self, mut state: MutexGuard<State<Job>>) -> Result<(), Error> {
         let wanted = state.jobs.len().min(self.threads_max - state.busy);
         let idle = state.threads - state.busy;
         let missing = wanted.saturating_sub(idle);

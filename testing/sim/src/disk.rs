@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use fastrand::Rng;
 use tessera_changelog::{Changelog, MemoryFiles};
 use tessera_model::{JournalHash, Position};
-use tessera_protocol::disk::{BulkWork, JournalWork, ReadId, ReadWork, StoreWork};
+use tessera_protocol::disk::{BulkWork, DeferredScans, JournalWork, ReadId, ReadWork, StoreWork};
 use tessera_wal::{Error, Journal, MemoryFolder, Options};
 
 use crate::backlog::Backlog;
@@ -113,6 +113,9 @@ pub struct Drive {
     /// Each with the number of batches that it covers.
     pub flushes: VecDeque<(Position, u64)>,
     pub for_bulk: VecDeque<BulkWork>,
+    pub deferred_scans: DeferredScans,
+    /// Those of them whose turn has come, and that are large.
+    pub waiting_scans: Vec<ReadId>,
 }
 
 impl Drive {
@@ -128,6 +131,8 @@ impl Drive {
             stored: vec![],
             flushes: VecDeque::new(),
             for_bulk: VecDeque::new(),
+            deferred_scans: DeferredScans::default(),
+            waiting_scans: vec![],
         }
     }
 }

@@ -12,12 +12,13 @@
 //! | | `attempts` | a range has no quorum that answers and is not stranded, or the quorum's packets have piled up |
 //! | | `headroom` | no quorum has room on its disks for what the attempt writes |
 //! | | `scans` | the first attempt scans, and too many scans are late at every node that would read for it |
+//! | | `coordinator::pages` | it scans, and the results that other attempts hold have taken their room |
 //! | each replica | `replica::refusals` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
 //! | | `bulk` | the share is medium or large, and the node's records, unstored writes, unsent results and unwritten blocks together take too much |
 //! | | `headroom` | its own disk has too little left of its reserve |
 //! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
 //!
-//! What an attempt loads, computes and sends is known only after its votes, so `weight` paces that and refuses nothing.
+//! What an attempt loads, computes and sends is known only after its votes, so `weight` and `scans` pace that.
 //!
 //! None of it carries safety, since a slow network could do as much. Its times are in `timing/admission.rs`, and
 //! its sizes in [`Limits`](crate::Limits). Before all this, a request waits in [lines](crate::flow) for room.

@@ -41,21 +41,36 @@ impl<'a> Scans<'a> {
         Self { id, scans, scanner }
     }
 
-    pub fn run(self) -> Result<Completion, Error> {
-        let Self { id, scans, mut scanner } = self;
+    pub fn run(mut self) -> Result<Completion, Error> {
+        self.read()
+    }
+
+    /// `None` if their keys and values take more than this. They can then be run again.
+    pub fn run_if_small(&mut self, bytes_max: usize) -> Result<Option<Completion>, Error> {
+        let budget = self.scanner.budget;
+        self.scanner.budget.bytes = budget.bytes.min(bytes_max + 1);
+        let done = self.read()?;
+        let Scanner { budget: left, known, walked, .. } = &mut self.scanner;
+        let is_whole = left.bytes > 0;
+        (*left, *known, *walked) = (budget, BTreeMap::new(), RangeSet::new());
+        Ok(is_whole.then_some(done))
+    }
+
+    fn read(&mut self) -> Result<Completion, Error> {
+        let Self { id, scans, scanner } = self;
         let mut pages: Vec<Page> = Vec::with_capacity(scans.len());
         for scan in scans {
             let found = pages.last().into_iter().flat_map(|page| &page.rows);
             scanner.known.extend(found.map(|(key, row)| (key.clone(), Some(row.clone()))));
             scanner.known.extend(scan.unstored.iter().cloned());
-            pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(&scan)? });
+            pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(scan)? });
         }
         if let ([Family::Outcomes], [Page { rows, next }]) = (scanner.families, &mut pages[..]) {
             for key in rows.iter_mut().map(|(key, _)| key).chain(next) {
                 *key = Key::new([LISTING_PREFIX, key].concat());
             }
         }
-        Ok(Completion::Scanned(id, if scanner.snapshot.is_void() { vec![] } else { pages }))
+        Ok(Completion::Scanned(*id, if scanner.snapshot.is_void() { vec![] } else { pages }))
     }
 }
 

@@ -17,11 +17,11 @@ use super::*;
 const RANGES: usize = SCANNED_RANGES_MAX / 1000 + 4;
 
 /// Range N + 1 begins at `key(N)`.
-fn key(number: usize) -> Key {
+pub(super) fn key(number: usize) -> Key {
     Key::new(format!("k{number:04}"))
 }
 
-fn with_ranges(count: usize, limits: Limits) -> Script {
+pub(super) fn with_ranges(count: usize, limits: Limits) -> Script {
     let mut plan = Plan { limits, ..Plan::calm(3, &[&[1, 2, 3]]) };
     let replicas = plan.layout[0].1.clone();
     let Span { start, end } = Span::data();

@@ -1,15 +1,20 @@
-//! Refusing scans that would only wait for a disk.
+//! Refusing scans that would only wait for a disk, and deferring those whose pages would only wait for their coordinator.
 //!
 //! A scan reaches the disk after it has been voted for and ordered, when its cost to everyone else has been
 //! paid. So every packet says how long its sender's queue of scans is, and the coordinator goes by that.
+//!
+//! A scan's size is known only once it has been read. But its snapshot costs little and holds up no writer, so it
+//! can wait there until the pages before it have left.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tessera_map::Electorate;
-use tessera_model::Instant;
+use tessera_model::{AttemptId, Instant};
 
 use crate::Timing;
 use crate::context::Context;
-use crate::disk::ReadId;
+use crate::disk::{DeferredScans, ReadId, StoreWork};
 use crate::format::attempt::{Share, ShareId};
 
 /// The queue is long once so many scans are late, which is still enough to keep the store's threads busy.
@@ -27,13 +32,19 @@ pub(crate) enum ScanQueue {
     Full,
 }
 
-/// The scans that the store is reading or has yet to read, oldest first.
+/// The scans that the store is reading or has yet to read.
 #[derive(Default)]
-pub(crate) struct OpenScans(Vec<(ShareId, ReadId, Instant)>);
+pub(crate) struct OpenScans {
+    /// Oldest first.
+    all: Vec<(ShareId, ReadId, Instant)>,
+    /// These do not wait for the disk, and so are no reason to refuse others.
+    deferred: BTreeSet<ReadId>,
+}
 
 impl OpenScans {
     fn queue(&self, now: Instant, timing: &Timing) -> ScanQueue {
-        match self.0.partition_point(|(.., since)| now - *since >= timing.scan_lateness()) {
+        let late = self.all.iter().take_while(|(.., since)| now - *since >= timing.scan_lateness());
+        match late.filter(|(_, read, _)| !self.deferred.contains(read)).take(LATE_FULL).count() {
             ..LATE_LONG => ScanQueue::Short,
             LATE_LONG..LATE_FULL => ScanQueue::Long,
             _ => ScanQueue::Full,
@@ -41,19 +52,38 @@ impl OpenScans {
     }
 
     pub fn open(&mut self, share: ShareId, read: ReadId, now: Instant) {
-        self.0.push((share, read, now));
+        self.all.push((share, read, now));
     }
 
     /// Returns the share's read, unless it has none open.
     pub fn close(&mut self, share: ShareId) -> Option<ReadId> {
-        let index = self.0.iter().position(|(other, ..)| *other == share)?;
-        Some(self.0.remove(index).1)
+        let index = self.all.iter().position(|(other, ..)| *other == share)?;
+        Some(self.all.remove(index).1)
     }
 }
 
 impl Context {
     pub fn scan_queue(&self) -> ScanQueue {
         self.scans.queue(self.now(), &self.timing)
+    }
+
+    /// Call it at the end of every turn. `has_room` speaks for the attempts that this node coordinates.
+    pub fn defer_scans(&mut self, has_room: impl Fn(AttemptId) -> bool) {
+        let must_wait = |id: AttemptId| !has_room(id) || !self.has_room_for_results(id.coordinator);
+        let (overdue, waiting): (Vec<_>, Vec<_>) = (self.scans.all.iter().copied())
+            .filter(|(id, ..)| must_wait(id.attempt))
+            .partition(|&(.., since)| self.now() - since >= self.timing.request);
+        // Their calls have ended.
+        for (id, read, _) in overdue {
+            self.scans.close(id);
+            self.output.store.push(StoreWork::Withdraw(read));
+        }
+        let reads = waiting.into_iter().map(|(_, read, _)| read).collect();
+        if reads != self.scans.deferred {
+            self.scans.deferred.clone_from(&reads);
+            self.output.deferred_scans =
+                Some(DeferredScans { reads, small_bytes: self.limits.light_bytes() });
+        }
     }
 }
 

@@ -57,6 +57,16 @@ impl Limits {
         self.unstored_bytes / 16
     }
 
+    /// An attempt's pages are trimmed whenever they have grown by this much.
+    pub(crate) fn untrimmed_bytes(&self) -> usize {
+        self.unstored_bytes / 64
+    }
+
+    /// A coordinator whose attempts hold more results than this begins no scan.
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.unstored_bytes
+    }
+
     /// Large results and bodies that are on their way to one peer.
     pub(crate) fn window_bytes(&self) -> usize {
         (self.unstored_bytes / 4).clamp(2 << 10, 8 << 20)

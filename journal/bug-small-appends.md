@@ -27,7 +27,7 @@ One fixed pace for full records let them pass 1 GB when the appends went to 900 
 **Cost.** A queue of heavy attempts moves at the pace of the store, and light attempts on the same keys wait behind it. Beyond the 64 MiB, a row is read twice. A heavy attempt over several ranges is usually evaluated twice.
 A backlog whose disk cannot keep up drops blocks at 512 MiB and not at about 2 GiB, and the replica that needed them then takes a copy.
 
-**What is left.** A burst has its votes before its weight is known, so all of it is executed, and its keys wait for that. Appends to many distinct values still took over 1 GB, which is
+**What is left.** A burst had its votes before its weight was known, and [locked its keys](bug-a-burst-of-appends-locks-its-keys.md). Appends to many distinct values still took over 1 GB, which is
 [a bug of its own](bug-many-large-values.md). Its fix changed some of the numbers above.
 
 **Second reading.** Someone who did not write this looked for a wait that never ends, and found none: each waits for the store, a peer's echo or the clock, and a timer is set while any does.

@@ -16,6 +16,7 @@
 //! | each replica | `replica::refusals` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
 //! | | `bulk` | the share is medium or large, and the node's records, unstored writes, unsent results and unwritten blocks together take too much |
 //! | | `headroom` | its own disk has too little left of its reserve |
+//! | | `appends` | the share appends to large values, and the range has many of those yet to write |
 //! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
 //!
 //! What an attempt loads, computes and sends is known only after its votes, so `weight` and `scans` pace that.
@@ -23,6 +24,7 @@
 //! None of it carries safety, since a slow network could do as much. Its times are in `timing/admission.rs`, and
 //! its sizes in [`Limits`](crate::Limits). Before all this, a request waits in [lines](crate::flow) for room.
 
+mod appends;
 mod attempts;
 mod bulk;
 mod disk;
@@ -33,6 +35,7 @@ mod scans;
 mod stalls;
 mod weight;
 
+pub(crate) use self::appends::Appends;
 pub(crate) use self::attempts::{Hold, check_attempt};
 pub(crate) use self::bulk::Reserve;
 pub(crate) use self::headroom::headroom_to_vote;

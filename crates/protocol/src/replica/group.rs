@@ -114,7 +114,10 @@ impl Group {
 
     /// A change of the range waits for its fences and floors, and so does a node whose memory is filling.
     pub fn urgency_of_floors(&self, context: &Context) -> Urgency {
-        if self.range.step().is_some() || context.memory.bytes() >= context.limits.record_bytes / 4 {
+        if self.range.step().is_some()
+            || context.memory.bytes() >= context.limits.record_bytes / 4
+            || context.memory.computed_bytes > context.limits.heavy_bytes()
+        {
             Urgency::Soon
         } else {
             Urgency::Later

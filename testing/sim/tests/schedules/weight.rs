@@ -28,6 +28,12 @@ fn fill_key(cluster: &mut Script, machine: u32, key: &str) {
     assert_committed(cluster, [call]);
 }
 
+fn fill_with(cluster: &mut Script, key: &str, bytes: usize) {
+    let fill = Operation::Append(Key::new(key), Value::new("x".repeat(bytes) + ","));
+    let call = cluster.write(COORDINATOR, vec![], vec![fill]);
+    assert_committed(cluster, [call]);
+}
+
 fn submit_large(cluster: &mut Script, machine: u32, key: &str) -> usize {
     submit_large_to_all(cluster, machine, &[key])
 }
@@ -254,6 +260,48 @@ fn computed_writes_slow_down_sooner_than_other_records() {
     assert!(most < UNSTORED_BYTES * 3 / 4, "the records took {most} bytes");
     appends.into_iter().for_each(|call| _ = cluster.await_reply(call));
     cluster.finish();
+}
+
+#[test]
+fn a_backlog_of_heavy_attempts_across_ranges_does_not_wait_for_its_own_records() {
+    // Those of a node with 1 GiB.
+    let limits = Limits {
+        record_bytes: 85 << 20,
+        unstored_bytes: 32 << 20,
+        bulk_bytes: 32 << 20,
+        ..Limits::default()
+    };
+    let mut cluster = Script::with(unbundled(Plan { limits, ..tight() }));
+    let keys = |number: usize| [list(number % 16), format!("k1.{}", number % 17)];
+    (0..17).for_each(|number| fill_with(&mut cluster, &list(number), 250_000));
+    (0..17).for_each(|number| fill_with(&mut cluster, &keys(number)[1], 250_000));
+    cluster.run_for(ms(5000));
+    for [one, other] in (0..250).map(keys) {
+        cluster.append(COORDINATOR, &[&one, &other]);
+    }
+    for _ in 0..400 {
+        cluster.run_for(ms(10));
+        assert!(cluster.report(1).record_bytes < 48 << 20);
+    }
+    let applied: u64 = cluster.report(1).ranges.iter().map(|range| range.applied).sum();
+    assert_eq!(applied, 2 * (17 + 250));
+}
+
+#[test]
+fn a_burst_of_appends_is_refused_beyond_what_can_soon_be_written_and_only_if_the_values_are_large() {
+    for (value_bytes, committed) in [(1_000_000, 60..=140), (1000, 400..=400)] {
+        let mut cluster = Script::with(unbundled(Plan::calm(4, &[&[1]])));
+        (0..8).for_each(|number| fill_with(&mut cluster, &list(number), value_bytes));
+        cluster.run_for(ms(5000));
+        cluster.slow_stores(ms(10));
+        let calls: Vec<_> =
+            (0..400).map(|number| cluster.append(COORDINATOR, &[&list(number % 8)])).collect();
+        let (ran, refused): (Vec<_>, Vec<_>) =
+            calls.iter().map(|&call| cluster.await_reply(call)).partition(Result::is_ok);
+        assert!(committed.contains(&ran.len()), "{} ran", ran.len());
+        assert!(refused.iter().all(|reply| *reply == Err(tessera_model::Failure::Overloaded)));
+        cluster.commit(COORDINATOR, &[&list(0)]);
+    }
 }
 
 #[test]

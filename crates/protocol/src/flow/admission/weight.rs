@@ -178,6 +178,12 @@ impl Context {
         self.burden.lately.0 <= self.limits.heavy_bytes()
     }
 
+    /// For an attempt that another range has applied. That range cannot forget its writes until this one has followed.
+    pub fn has_room_to_finish(&self) -> bool {
+        self.memory.bytes() + self.node.spilling_bytes
+            <= self.limits.bulk_bytes.min(self.limits.record_bytes / 2)
+    }
+
     pub fn is_turn_of(&self, range: RangeId) -> bool {
         let Turns { served, is_contested } = &self.burden.turns;
         !(served.contains(&range) && is_contested.contains(&true))

@@ -202,8 +202,19 @@ impl Records {
 
     fn keep_finished(&mut self, id: ShareId, mut record: Box<Record>) {
         record.work = None;
+        self.finished_computed_bytes += record.computed_bytes as usize;
         record.detach();
         self.finished_in_full.insert(id, record);
+    }
+
+    /// Whether enough computed writes have been finished, since it last said so, to be worth a floor of their own.
+    /// That may list every unfinished attempt.
+    pub fn take_bulky_finished(&mut self) -> bool {
+        let is_worth_it = self.finished_computed_bytes > self.unfinished.len() * size_of::<Record>();
+        if is_worth_it {
+            self.finished_computed_bytes = 0;
+        }
+        is_worth_it
     }
 
     /// Drops the finished records that pass the test, which is told whether each is applied. Returns the highest

@@ -22,12 +22,18 @@ and there are `rows_above_tombstones_come_back_from_originals_that_have_given_up
 **Cost.** While a disk is short and has originals, each measure of its room lists them, and the first after a compaction reads the index of each table that was let go. The holes are made outside the disk's budget for background work.
 A file system without holes gains nothing. No format has changed.
 
-## What is left
+## When most rows are lost
 
-If most rows are lost, as after a bad index in level 0, most blocks are needed. The store can then take twice its room. `a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before` is expected to fail.
-No row is lost by it.
+After a bad index in level 0, say, most blocks are needed. The store then took twice its room, as compactions wrote the lost spans' other rows again.
 
-**A fix that was tried and left out.** Nothing is taken back from the live tables' rows of those spans, so a store that was short of room cleared them, if they took half of its tables and the originals and the notes had them all.
+**Fix.** A start that cannot take such spans back clears them in the live tables, if they take over half of those and linked originals vouch for them (`clear_lost_rows` in `store/src/lib.rs`). It then compacts them, if twice the other rows fit on the disk.
+The first start follows the repair, when the originals still share every table, so the second copy is never made. Nothing else writes at that moment, which spares the second thread of the attempt below.
+
+**Cost.** That start waits for a compaction of the tables that overlap the spans. If under half of the tables are lost, the store can still grow by that part.
+
+**Tests.** `a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before` was expected to fail and now passes. `lost_rows_that_were_cleared_come_back_with_their_later_writes` shows that no row is given up. Neither was played on real processes.
+
+**An earlier fix that was left out.** Nothing is taken back from the live tables' rows of those spans, so a store that was short of room cleared them, if they took half of its tables and the originals and the notes had them all.
 The rows still came back afterwards, through a crash too. But a clear frees no table of level 0 without a compaction, and a disk with nothing to spare begins none, so the test's store still took twice its room.
 In one run it shrank to 1.2 times. By reading, that was because the clear woke a compaction which had not yet learnt that the disk was short, and which could fill the disk and stop the journal.
 A large store, most of whose tables lie deeper, should gain more. That was not measured, and did not seem worth a second thread that deletes live rows.

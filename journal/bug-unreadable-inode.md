@@ -1,6 +1,6 @@
 # A bad sector in the file system's own records ends a node at every start
 
-This bug is mended for tables and their manifest, and open for other files.
+This bug is mended for RocksDB's files and the store's lock, and open for folders and other files.
 
 **How it showed.** If the sector with a file's inode cannot be read, opening that file fails. The node ended with code 74 at every start, and so was lost to all its ranges, as if its disk had died. It gave up no row and gave no wrong answer.
 
@@ -19,11 +19,21 @@ now keeps their rows lost on that node until it gets them from its peers or is r
 
 **A second reading** of the code looked for an outage that costs a row for good, and found none. In a store of at most 17 tables, an outage that spares one table for the whole repair passes for a bad inode. The tables are then kept, and a later start takes their rows back.
 
+## The store's other files
+
+A later test made each inode of a small store unreadable in turn. Four files and every folder ended the node.
+
+- The store now locks its folder, and has no file `lock`.
+- RocksDB's `LOCK` and `CURRENT` start the same repair as a table does. With `LOCK` the same start takes all rows back. With `CURRENT`, as with `IDENTITY` and the manifest, they come from the peers, or when the file returns.
+
+`another_file_whose_inode_is_unreadable_does_not_end_the_node` was expected to fail, and now passes for all of these.
+
 ## What is left
 
-The same sector may hold the inodes of folders and of other files, such as the journal's, `CURRENT` or a staged copy's, and a file system that meets it commonly stops taking writes, without which no repair can work. The node then still ends at every start.
-So it does if the inode can be read and fails the file system's own checksum, which gives another error. No fix was tried for these. Once the file system is repaired, the file is either back or missing, and the node deals with both.
+The same sector may hold the inodes of folders and of other files, such as the journal's or the store's `lost`, and a file system that meets it commonly stops taking writes, without which no repair can work. The node then still ends at every start.
+So it does if the inode can be read and fails the file system's own checksum, which gives another error. Such a name can be neither deleted nor replaced, so the only way round it is a new name for the folder above, which here holds the whole store or journal.
+That is the same as an empty disk, and would have a node give up its votes by itself on a file system that is known to be damaged. It was not built. Once the file system is repaired, the file is either back or missing, and the node deals with both.
 
 **Cost of the bug.** Each of the node's ranges has one replica less until the file system is repaired or the disk replaced. A range stops only if it lacks another replica too. No row is given up, and no answer is wrong.
 
-`another_file_whose_inode_is_unreadable_does_not_end_the_node` is expected to fail.
+`a_folder_whose_inode_is_unreadable_does_not_end_the_node` is expected to fail.

@@ -161,5 +161,4 @@ And if nearly all keys are lost, nearly all the bytes are needed in any form. De
 ## What is left
 
 - A table whose end stays bad [keeps all the keys that it spans lost](bug-one-bad-table-keeps-all-rows-lost.md).
-- The originals can still [use up the room](bug-originals-keep-whole-tables.md) if most rows are lost.
-- A bad sector in the file system's own records [still ends the node](bug-unreadable-inode.md), unless it strikes only tables or their manifest.
+- A bad sector in the file system's own records [still ends the node](bug-unreadable-inode.md), unless it strikes only RocksDB's files.

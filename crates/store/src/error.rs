@@ -77,13 +77,14 @@ pub(crate) fn with_true_cause<T>(open: impl Fn() -> Result<T, rocksdb::Error>) -
 /// A disk reports a bad sector as a failed read. The repair reads it again, and gives up nothing if that succeeds.
 /// RocksDB gives the cause only as text, so a test of the node makes such a read fail.
 pub(crate) fn is_failed_read(cause: &str) -> bool {
-    const READS: [&str; 5] = [
+    const READS: [&str; 6] = [
         "While pread",
         "While reading file sequentially",
         // These read the file's inode.
         "While open a file for random read",
         "While opening a file for sequentially reading",
         "while stat a file for size",
+        "while open a file for lock",
     ];
     // Those of `is_bad_sector`.
     const ERRORS: [&str; 3] =

@@ -11,7 +11,7 @@ use tessera_budget::{DiskBudget, Work};
 use tessera_model::{Position, Span};
 use tessera_protocol::Author;
 
-use super::kept::{Kept, Source, within};
+use super::kept::{Kept, Kind, Source, within, without};
 use super::readable::{Entries, readable};
 use super::ways::Ways;
 use super::{LaterWrites, Losses, SHELF};
@@ -38,6 +38,13 @@ impl Originals {
                 _ = kept.delete(budget);
             }
         }
+    }
+
+    /// The lost spans of which the originals link to all that the tables had.
+    pub fn linked_spans(store: &Path, losses: &Losses) -> Vec<Span> {
+        let linked = Kept::all(store).filter(|kept| kept.is_originals() && kept.list.kind == Kind::Linked);
+        let whole: Vec<_> = linked.flat_map(|kept| kept.list.whole).collect();
+        without(losses.spans(), &without(losses.spans(), &whole))
     }
 
     /// Whether a repair has given up all the tables, and they are still kept. Their list may be unreadable just now,

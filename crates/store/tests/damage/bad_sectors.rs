@@ -345,13 +345,41 @@ fn tables_that_cannot_be_opened_for_a_moment_or_in_an_outage_cost_no_row() {
     assert_eq!((disk.count_lost(), disk.store().applied_position() > Position(0)), (0, true));
 }
 
-/// An open bug: only tables and their manifest are done without. See the README.
+#[test]
+fn another_file_whose_inode_is_unreadable_does_not_end_the_node() {
+    let lost_beside = |name: &str| {
+        let mut node = Node::new();
+        for step in [Step::Put(100..160, 7), Step::Put(0..0, 0)] {
+            node.write(step).unwrap();
+        }
+        node.trim().unwrap();
+        node.disk.store = None;
+        // Earlier releases have left this.
+        fs::write(node.disk.folder.path().join("lock"), "").unwrap();
+        let fault = BadInode::new(&node.disk.folder.path().join(name));
+        node.start();
+        let lost = node.count_lost();
+        node.write(Step::Delete(90..110)).unwrap();
+        node.trim().unwrap();
+        drop(fault);
+        node.start();
+        assert_eq!((node.count_lost(), node.disk.lost), (0, vec![]));
+        lost
+    };
+    let lost = std::thread::scope(|scope| {
+        let nodes = ["lock", "rows-v2/LOCK", "rows-v2/IDENTITY", "rows-v2/CURRENT"];
+        nodes.map(|name| scope.spawn(move || lost_beside(name))).map(|node| node.join().unwrap())
+    });
+    assert_eq!(lost, [0, 0, ROWS as usize, ROWS as usize]);
+}
+
+/// An open bug: only RocksDB's files are done without. See the README.
 #[test]
 #[should_panic(expected = "the node ends at every start")]
-fn another_file_whose_inode_is_unreadable_does_not_end_the_node() {
+fn a_folder_whose_inode_is_unreadable_does_not_end_the_node() {
     let mut disk = Disk::new();
     disk.store = None;
-    let _fault = BadInode::new(&disk.folder.path().join("lock"));
+    let _fault = BadInode::new(&disk.folder.path().join("staged"));
     if let Err(error @ Error::Io(_)) = Store::open(disk.folder.path(), &Options::small()) {
         panic!("the node ends at every start: {error}");
     }

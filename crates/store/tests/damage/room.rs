@@ -261,9 +261,8 @@ fn all_rows_come_back_from_originals_that_have_given_up_room() {
     assert!(freed_bytes > 500_000, "only {freed_bytes} bytes were freed");
 }
 
-/// An open bug: all the rows are lost, so the originals need all their blocks. See the README.
+/// All the rows are lost, so the originals need all their blocks.
 #[test]
-#[should_panic(expected = "the originals have used up the room")]
 fn a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before() {
     let mut disk = Disk::new();
     disk.store = None;
@@ -274,4 +273,25 @@ fn a_store_that_has_lost_most_of_its_rows_takes_little_more_room_than_before() {
     part_from_the_originals(&mut disk);
     run_short_of_room(&mut disk);
     assert!(bytes_under(disk.folder.path()) < before * 3 / 2, "the originals have used up the room");
+}
+
+#[test]
+fn lost_rows_that_were_cleared_come_back_with_their_later_writes() {
+    let mut disk = Disk::new();
+    disk.store = None;
+    let table = disk.tables().remove(0);
+    let (original, place) = (disk.folder.path().join("original"), find(&table, b"rocksdb.").unwrap() - 30);
+    fs::hard_link(&table, &original).unwrap();
+    flip(&original, place);
+    disk.reopen(&[]);
+    assert_eq!(disk.count_lost(), ROWS as usize);
+    disk.write(StoreEdit::Write(put(0..10, 3))).unwrap();
+    disk.store().flush().unwrap();
+    disk.reopen(&[]);
+    assert!(disk.load().unwrap()[20..].iter().all(|(_, row)| row.is_none()));
+    flip(&original, place);
+    disk.reopen(&[]);
+    let values: Vec<_> = disk.load().unwrap().into_iter().map(|(_, row)| row.unwrap().value[0]).collect();
+    assert_eq!(disk.lost, []);
+    assert_eq!(values, [vec![3; 20], vec![2; 2 * ROWS as usize - 20]].concat());
 }

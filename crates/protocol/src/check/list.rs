@@ -93,7 +93,7 @@ impl Checklist {
                 let [attempt @ .., a, b, c, d, e, f] = *entry;
                 let [effect, rows, sums] = [[a, b], [c, d], [e, f]].map(&mut hash);
                 let id = ShareId { generation: *generation, attempt: AttemptId::from_bytes(attempt) };
-                (id, Check { effect, rows, sums, versions: 0 })
+                (id, Check { effect, rows, sums, ..Check::default() })
             }));
         }
         checks
@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn a_list_has_whole_hashes_and_that_of_version_8_their_lowest_bits() {
         let id = |number| ShareId { generation: GenerationId(number), attempt: AttemptId::default() };
-        let check = |effect: u64| Check { effect, rows: !effect, sums: 0, versions: 0 };
+        let check = |effect: u64| Check { effect, rows: !effect, ..Check::default() };
         let checks = [(id(1), check(1 << 63 | 7)), (id(2), check(1 << 16 | 7))];
         let list = Checklist::new(Floors::default(), Floors::default(), &checks);
         assert_eq!(list.checks(), checks);

@@ -3,6 +3,8 @@
 //! It needs a copy, and nobody gives one while the dispute is open. Its rows count only if both parties have read just
 //! those versions. Otherwise it could side with a replica that has lost a later write.
 
+use tessera_model::Version;
+
 use crate::check::Check;
 use crate::context::Context;
 use crate::dispute::Dispute;
@@ -34,7 +36,12 @@ impl Replica {
     pub(in crate::replica) fn testify(&mut self, context: &mut Context) {
         let Some(mut dispute) = self.dispute_for_old_rows(context).cloned() else { return };
         let Some(ours) = self.check_old_rows(context, &dispute) else { return };
-        if dispute.checks.values().flatten().any(|&theirs| Check { effect: 0, ..theirs } == ours) {
+        if dispute
+            .checks
+            .values()
+            .flatten()
+            .any(|&theirs| Check { effect: 0, is_of_own_rows: false, ..theirs } == ours)
+        {
             dispute.checks.insert(context.me, Some(ours));
             let now = context.now();
             self.change_disputes(context, |disputes| disputes.merge(&dispute, now));
@@ -43,13 +50,12 @@ impl Replica {
 
     /// `None` until it has the body, and the rows are loaded.
     fn check_old_rows(&mut self, context: &mut Context, dispute: &Dispute) -> Option<Check> {
-        let before = self.own_before(context);
-        let Self { group, records, executor, catch_up, .. } = self;
+        let own = self.resolved_rows(context);
+        let Self { group, records, executor, .. } = self;
         let (share, work) = records.unfinished_mut(dispute.id)?.pending_mut()?;
         let cells = || share.body.cells().map(|(cell, _)| cell);
-        let is_loaded = before > Default::default()
-            && !cells().any(|cell| catch_up.has_hole_at(cell.key()))
+        let is_loaded = cells().all(|cell| own.include(cell.key(), Version::default()))
             && executor.fetch(context, group.id(), cells());
-        is_loaded.then(|| work.execution.check_old_rows(&context.slots, share, before))?
+        is_loaded.then(|| work.execution.check_old_rows(&context.slots, share, &own))?
     }
 }

@@ -1,0 +1,62 @@
+//! W10: the values that a replica has from no other, by their keys and by when they were written.
+//!
+//! One time would not do for a whole range. The floors of an idle range do not rise, and it may be merged with a busy one.
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{Span, Timestamp, Version};
+
+/// The values in each span that were written before its time. The spans may overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnRows(Vec<(Span, Timestamp)>);
+
+impl OwnRows {
+    pub fn include(&self, key: &[u8], version: Version) -> bool {
+        self.0.iter().any(|(span, before)| version.at < *before && span.contains(key))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn within(&self, keys: &Span) -> impl Iterator<Item = (Span, Timestamp)> {
+        self.0.iter().map(|(span, before)| (span.intersect(keys), *before))
+    }
+
+    pub(crate) fn without(&self, keys: &Span) -> Self {
+        self.0.iter().flat_map(|(span, before)| span.without(keys).map(|part| (part, *before))).collect()
+    }
+
+    /// Those that both include.
+    pub(crate) fn meet(&self, other: &Self) -> Self {
+        let parts = other
+            .0
+            .iter()
+            .flat_map(|(keys, theirs)| self.within(keys).map(|(part, ours)| (part, ours.min(*theirs))));
+        parts.collect()
+    }
+}
+
+impl Extend<(Span, Timestamp)> for OwnRows {
+    fn extend<T: IntoIterator<Item = (Span, Timestamp)>>(&mut self, parts: T) {
+        let is_within = |(span, before): &(Span, Timestamp), (other, later): &(Span, Timestamp)| {
+            before <= later && other.start <= span.start && span.end <= other.end
+        };
+        for new in
+            parts.into_iter().filter(|(span, before)| !span.is_empty() && *before > Timestamp::default())
+        {
+            if !self.0.iter().any(|old| is_within(&new, old)) {
+                self.0.retain(|old| !is_within(old, &new));
+                self.0.reserve_exact(1);
+                self.0.push(new);
+            }
+        }
+    }
+}
+
+impl FromIterator<(Span, Timestamp)> for OwnRows {
+    fn from_iter<T: IntoIterator<Item = (Span, Timestamp)>>(parts: T) -> Self {
+        let mut own = Self::default();
+        own.extend(parts);
+        own
+    }
+}

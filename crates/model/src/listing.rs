@@ -7,7 +7,7 @@
 //! Escaping turns each 00 into 00 FF. Outcomes then sort by home key even when one home key is a
 //! prefix of another, so the escaped ends of a span select exactly its outcomes.
 
-use crate::{Key, RequestId, Span, Uuid};
+use crate::{Cell, Key, RequestId, Span, Uuid};
 
 pub const LISTING_PREFIX: &[u8] = &[0xFF, 0xFF];
 
@@ -29,6 +29,16 @@ impl Key {
     #[must_use]
     pub fn home(&self) -> Key {
         self.strip_prefix(LISTING_PREFIX).map_or_else(|| self.clone(), |rest| Key::new(unescape_home(rest)))
+    }
+}
+
+impl Cell {
+    /// The key at which a scan finds it.
+    pub fn listed(&self) -> Key {
+        match self {
+            Self::Value(key) => key.clone(),
+            Self::Outcome(id) => id.listed(),
+        }
     }
 }
 

@@ -23,10 +23,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, Epoch, Key, RangeId, Row, Span, Timestamp};
 
+pub(crate) use self::bases::Bases;
 pub use self::first_copies::FirstCopy;
 pub(crate) use self::first_copies::lacks_first_rows;
 pub use self::regions::{Region, Regions};
-use self::{bases::Bases, now::Inquiries, now::Probes, shipping::Shipping, ticks::Ticks};
+use self::{now::Inquiries, now::Probes, shipping::Shipping, ticks::Ticks};
 use crate::context::Context;
 use crate::disk::StoreEdit;
 use crate::replica::Replicas;

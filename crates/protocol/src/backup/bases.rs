@@ -2,11 +2,15 @@
 //!
 //! A chunk is read as a copy's is, with no snapshot. It has every write that was resolved when it was asked for, and none above
 //! all that its replica knows of afterwards. Between those times the archive's slices are laid over it, so each chunk stands alone.
+//!
+//! W8: the scrubber compares a chunk's keys after they were read, and only then is it given out. A row that was wrong is
+//! then either still wrong, or has been overwritten before the later of those times.
 
-use tessera_model::{Cell, Instant, Position, RangeId, Row, Ticket, Timestamp};
+use tessera_model::{Cell, Instant, Position, RangeId, Row, Span, Ticket, Timestamp};
 
 use super::{Backup, BaseChunk, BaseRead};
-use crate::context::Context;
+use crate::agreement;
+use crate::context::{Context, Timer};
 use crate::disk::{ReadId, ReadWork};
 use crate::replica::{Replica, Replicas};
 
@@ -23,11 +27,21 @@ struct Reading {
     stage: Stage,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     /// The store must have this batch first.
     Waiting(Position),
     Reading(ReadId),
+    Comparing(Box<Unchecked>),
+}
+
+struct Unchecked {
+    id: ReadId,
+    rows: Vec<(Cell, Row)>,
+    cursor: Option<Cell>,
+    /// Of values and of listed outcomes, which nobody has borne out yet.
+    spans: Vec<Span>,
+    advanced_at: Instant,
+    retry_at: Instant,
 }
 
 impl Backup {
@@ -67,42 +81,90 @@ impl Bases {
     #[inline]
     pub(super) fn read(&mut self, context: &mut Context, replicas: &Replicas) {
         self.0.retain_mut(|reading| {
-            let Stage::Waiting(position) = reading.stage else { return true };
-            if reading.replica(context, replicas).is_none() {
-                context.output.bases.push((reading.ticket, None));
-                return false;
-            } else if position <= context.journal.stored() {
-                let (BaseRead { span, cursor }, id) =
-                    (reading.request.clone(), ReadId(context.random.u64(..)));
-                context.output.reads.push(ReadWork::Cells {
-                    id,
-                    span,
-                    cursor,
-                    bytes: context.limits.chunk_bytes,
-                });
-                reading.stage = Stage::Reading(id);
-            }
-            true
+            let chunk = match (reading.replica(context, replicas), &mut reading.stage) {
+                (_, Stage::Reading(_)) => return true,
+                (None, _) => None,
+                (Some(_), &mut Stage::Waiting(position)) => {
+                    if position <= context.journal.stored() {
+                        let BaseRead { span, cursor } = reading.request.clone();
+                        let (id, bytes) = (ReadId(context.random.u64(..)), context.limits.chunk_bytes);
+                        context.output.reads.push(ReadWork::Cells { id, span, cursor, bytes });
+                        reading.stage = Stage::Reading(id);
+                    }
+                    return true;
+                }
+                (Some(replica), Stage::Comparing(chunk)) if chunk.spans.is_empty() => Some(BaseChunk {
+                    rows: std::mem::take(&mut chunk.rows),
+                    cursor: chunk.cursor.take(),
+                    from: reading.from,
+                    to: replica.unwritten().max(reading.from),
+                    horizon: context.map.expired_before(),
+                }),
+                // The bases of the node's other ranges wait for this one.
+                (Some(replica), Stage::Comparing(chunk))
+                    if replica.lacks_a_quorum(context)
+                        || context.now() - chunk.advanced_at >= context.timing.vetting_patience() =>
+                {
+                    None
+                }
+                (Some(_), Stage::Comparing(_)) => return true,
+            };
+            context.output.bases.push((reading.ticket, chunk));
+            false
         });
     }
 
     pub fn on_chunk(
         &mut self,
         context: &mut Context,
-        replicas: &Replicas,
         id: ReadId,
         rows: Vec<(Cell, Row)>,
         cursor: Option<Cell>,
     ) {
-        let Some(reading) = self.0.extract_if(.., |reading| reading.stage == Stage::Reading(id)).next()
-        else {
-            return;
+        let is_awaited = |it: &&mut Reading| matches!(it.stage, Stage::Reading(awaited) if awaited == id);
+        let Some(Reading { request, stage, .. }) = self.0.iter_mut().find(is_awaited) else { return };
+        let (values, outcomes) = (&request.span, request.span.listing());
+        let covered = Span {
+            start: request.cursor.as_ref().map_or_else(|| values.start.clone(), Cell::listed),
+            end: cursor.as_ref().map_or_else(|| outcomes.end.clone(), Cell::listed),
         };
-        let (from, horizon) = (reading.from, context.map.expired_before());
-        let to = reading.replica(context, replicas).map(|replica| replica.unwritten().max(from));
-        context
-            .output
-            .bases
-            .push((reading.ticket, to.map(|to| BaseChunk { rows, cursor, from, to, horizon })));
+        let mut spans = vec![outcomes.intersect(&covered), values.intersect(&covered)];
+        spans.retain(|span| !span.is_empty() && agreement::verifies_reads(&context.map));
+        let now = context.now();
+        if !spans.is_empty() {
+            context.agenda.wake(now, Timer::Scrub);
+        }
+        *stage = Stage::Comparing(Box::new(Unchecked {
+            id,
+            rows,
+            cursor,
+            spans,
+            advanced_at: now,
+            retry_at: now,
+        }));
+    }
+
+    /// The keys that are to be compared next, with the read of the chunk that waits for them.
+    pub fn unchecked(&self, now: Instant) -> impl Iterator<Item = (ReadId, &Span)> {
+        self.0.iter().filter_map(move |reading| match &reading.stage {
+            Stage::Comparing(chunk) if now >= chunk.retry_at => Some((chunk.id, chunk.spans.last()?)),
+            _ => None,
+        })
+    }
+
+    pub fn on_compared(&mut self, context: &mut Context, id: ReadId, page: &Span, is_sound: bool) {
+        for reading in &mut self.0 {
+            match &mut reading.stage {
+                Stage::Comparing(chunk) if chunk.id == id && is_sound => {
+                    chunk.spans = chunk.spans.iter().flat_map(|span| span.without(page)).collect();
+                    chunk.advanced_at = context.now();
+                }
+                Stage::Comparing(chunk) if chunk.id == id => {
+                    chunk.retry_at = context.now() + context.timing.fence;
+                    context.agenda.wake(chunk.retry_at, Timer::Scrub);
+                }
+                _ => {}
+            }
+        }
     }
 }

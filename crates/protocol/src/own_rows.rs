@@ -3,7 +3,32 @@
 //! One time would not do for a whole range. The floors of an idle range do not rise, and it may be merged with a busy one.
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Span, Timestamp, Version};
+use tessera_model::{Span, Spans, Timestamp, Version};
+
+use crate::deletions::Deletions;
+
+/// What a copy of the span must leave as its receiver has it.
+#[derive(Clone, Debug)]
+pub struct Spared {
+    pub span: Span,
+    /// A row of the copy is among these or not by the version that it has there.
+    pub own: OwnRows,
+    /// The source's.
+    pub deletions: Deletions,
+}
+
+impl Spared {
+    /// Whether this row of the receiver stays although the copy lacks it: the receiver has applied any deletion that it has had.
+    pub fn keeps_missing(&self, key: &[u8], version: Version) -> bool {
+        let at = version.at.max(self.deletions.latest(key));
+        self.span.contains(key) && self.own.include(key, Version { at, ..version })
+    }
+
+    /// All such rows lie in these, and no hole does.
+    pub fn spans(&self) -> Spans {
+        self.own.within(&self.span).map(|(span, _)| span).filter(|span| !span.is_empty()).collect()
+    }
+}
 
 /// The values in each span that were written before its time. The spans may overlap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

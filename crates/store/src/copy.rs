@@ -6,4 +6,5 @@
 pub mod chunk;
 mod draft;
 pub mod first;
+mod sparing;
 pub mod staging;

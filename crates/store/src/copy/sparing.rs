@@ -1,0 +1,90 @@
+//! Staging this store's own rows where a copy must leave them as they are (W10).
+
+use tessera_model::{Cell, Key};
+use tessera_protocol::disk::{ReadId, Spared};
+
+use super::chunk::{self, StoredRow};
+use super::draft::Draft;
+use crate::cell::{Bounds, Family, RowView};
+use crate::read::Walk;
+use crate::row_checksum::{self, KeySum};
+use crate::rows::Rows;
+use crate::{Error, read};
+
+/// A source may have lost any number of rows, so they are read in batches.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// Without a chunk, it adds the rows that lie beyond the last one.
+pub fn add_chunk(rows: &Rows, draft: &mut Draft, chunk: Option<&[u8]>, spared: &Spared) -> Result<(), Error> {
+    let mut theirs = Vec::new();
+    if let Some(chunk) = chunk {
+        chunk::for_each_row(chunk, |row| {
+            theirs.push(row);
+            Ok(())
+        })?;
+    }
+    let last = theirs.last().map_or((Family::Short, &[][..]), |&(family, key, _)| (family, key));
+    let mut unstaged = theirs.iter().copied().peekable();
+    for family in [Family::Short, Family::Long] {
+        for span in spared.spans().iter() {
+            let mut keys = draft.unstaged_of(family, family.bounds(span));
+            match chunk {
+                Some(_) if last.0 < family => continue,
+                Some(_) if last.0 == family => keys.end = keys.end.min(last.1.to_vec()),
+                _ => {}
+            }
+            while !keys.is_empty() {
+                let (lost, next) = rows.steadily(|| find_lost(rows, family, &keys, &theirs, spared))?;
+                for (key, stored) in &lost {
+                    while let Some(row) = unstaged.next_if(|row| (row.0, row.1) < (family, &key[..])) {
+                        add_either(rows, draft, row, spared)?;
+                    }
+                    draft.add_row(&rows.tables, (family, key, stored))?;
+                }
+                keys.start = next;
+            }
+        }
+    }
+    unstaged.try_for_each(|row| add_either(rows, draft, row, spared))
+}
+
+type OwnedRow = (Vec<u8>, Vec<u8>);
+
+/// The first of this store's rows that the source lacks but has not deleted, and the key from which to look for more.
+fn find_lost(
+    rows: &Rows,
+    family: Family,
+    keys: &Bounds,
+    theirs: &[StoredRow],
+    spared: &Spared,
+) -> Result<(Vec<OwnedRow>, Vec<u8>), Error> {
+    let (mut lost, mut bytes, mut next) = (Vec::new(), 0, keys.end.clone());
+    Walk { families: &[family], keys: keys.clone(), reverse: false }.run(rows, |key, stored| {
+        if bytes >= BATCH_BYTES {
+            next = key.to_vec();
+            return Ok(false);
+        }
+        if theirs.binary_search_by_key(&(family, key), |row| (row.0, row.1)).is_err()
+            && spared.keeps_missing(key, family.view_row(stored)?.version)
+        {
+            bytes += key.len() + stored.len();
+            lost.push((key.to_vec(), stored.to_vec()));
+        }
+        Ok(true)
+    })?;
+    Ok((lost, next))
+}
+
+/// Adds the source's row, or else whatever this store has in its place.
+fn add_either(rows: &Rows, draft: &mut Draft, theirs: StoredRow, spared: &Spared) -> Result<(), Error> {
+    let (family, key, stored) = theirs;
+    let row = family.view_row(stored).ok().filter(|_| family != Family::Outcomes);
+    if !row.is_some_and(|row| spared.own.include(key, row.version) && row_checksum::holds(key, stored)) {
+        return draft.add_row(&rows.tables, theirs);
+    }
+    let loaded = rows.steadily(|| read::load(rows, &[(ReadId(0), Cell::Value(Key::new(key)))]))?;
+    let [(_, Some(ours))] = &loaded[..] else { return Ok(()) };
+    let mut stored = Vec::new();
+    family.append_row(KeySum::of(key), RowView { value: &ours.value, version: ours.version }, &mut stored);
+    draft.add_row(&rows.tables, (family, key, &stored))
+}

@@ -1662,6 +1662,7 @@ type RangeReport struct {
 	Suspect       bool                   `protobuf:"varint,32,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	HasOrphans    bool                   `protobuf:"varint,33,opt,name=has_orphans,json=hasOrphans,proto3" json:"has_orphans,omitempty"`
 	Disputes      []*Dispute             `protobuf:"bytes,34,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	DisputedRows  []*DisputedRow         `protobuf:"bytes,35,rep,name=disputed_rows,json=disputedRows,proto3" json:"disputed_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1774,73 @@ func (x *RangeReport) GetDisputes() []*Dispute {
 	return nil
 }
 
+func (x *RangeReport) GetDisputedRows() []*DisputedRow {
+	if x != nil {
+		return x.DisputedRows
+	}
+	return nil
+}
+
+type DisputedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Stale         bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisputedRow) Reset() {
+	*x = DisputedRow{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisputedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisputedRow) ProtoMessage() {}
+
+func (x *DisputedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisputedRow.ProtoReflect.Descriptor instead.
+func (*DisputedRow) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DisputedRow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DisputedRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *DisputedRow) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 type Dispute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       string                 `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1789,7 +1857,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	mi := &file_tessera_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1869,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[21]
+	mi := &file_tessera_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1882,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Dispute) GetAttempt() string {
@@ -1887,7 +1955,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[22]
+	mi := &file_tessera_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1967,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[22]
+	mi := &file_tessera_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1980,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyProgress) GetSource() string {
@@ -1966,7 +2034,7 @@ type StuckRequest struct {
 
 func (x *StuckRequest) Reset() {
 	*x = StuckRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[23]
+	mi := &file_tessera_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2046,7 @@ func (x *StuckRequest) String() string {
 func (*StuckRequest) ProtoMessage() {}
 
 func (x *StuckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[23]
+	mi := &file_tessera_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2059,7 @@ func (x *StuckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckRequest.ProtoReflect.Descriptor instead.
 func (*StuckRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StuckRequest) GetLimit() uint32 {
@@ -2010,7 +2078,7 @@ type StuckResponse struct {
 
 func (x *StuckResponse) Reset() {
 	*x = StuckResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[24]
+	mi := &file_tessera_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2090,7 @@ func (x *StuckResponse) String() string {
 func (*StuckResponse) ProtoMessage() {}
 
 func (x *StuckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[24]
+	mi := &file_tessera_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2103,7 @@ func (x *StuckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckResponse.ProtoReflect.Descriptor instead.
 func (*StuckResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StuckResponse) GetAttempts() []*StuckAttempt {
@@ -2063,7 +2131,7 @@ type StuckAttempt struct {
 
 func (x *StuckAttempt) Reset() {
 	*x = StuckAttempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[25]
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2143,7 @@ func (x *StuckAttempt) String() string {
 func (*StuckAttempt) ProtoMessage() {}
 
 func (x *StuckAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[25]
+	mi := &file_tessera_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2156,7 @@ func (x *StuckAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckAttempt.ProtoReflect.Descriptor instead.
 func (*StuckAttempt) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StuckAttempt) GetAttempt() string {
@@ -2172,7 +2240,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2252,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[26]
+	mi := &file_tessera_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2265,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TraceRequest) GetUuid() []byte {
@@ -2230,7 +2298,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2310,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[27]
+	mi := &file_tessera_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2323,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TraceResponse) GetTraces() []*RequestTrace {
@@ -2280,7 +2348,7 @@ type RequestTrace struct {
 
 func (x *RequestTrace) Reset() {
 	*x = RequestTrace{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2360,7 @@ func (x *RequestTrace) String() string {
 func (*RequestTrace) ProtoMessage() {}
 
 func (x *RequestTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[28]
+	mi := &file_tessera_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2373,7 @@ func (x *RequestTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestTrace.ProtoReflect.Descriptor instead.
 func (*RequestTrace) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RequestTrace) GetUuid() []byte {
@@ -2368,7 +2436,7 @@ type TimeSpent struct {
 
 func (x *TimeSpent) Reset() {
 	*x = TimeSpent{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2448,7 @@ func (x *TimeSpent) String() string {
 func (*TimeSpent) ProtoMessage() {}
 
 func (x *TimeSpent) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[29]
+	mi := &file_tessera_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2461,7 @@ func (x *TimeSpent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpent.ProtoReflect.Descriptor instead.
 func (*TimeSpent) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TimeSpent) GetOn() string {
@@ -2428,7 +2496,7 @@ type WaitsRequest struct {
 
 func (x *WaitsRequest) Reset() {
 	*x = WaitsRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2508,7 @@ func (x *WaitsRequest) String() string {
 func (*WaitsRequest) ProtoMessage() {}
 
 func (x *WaitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[30]
+	mi := &file_tessera_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2521,7 @@ func (x *WaitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitsRequest.ProtoReflect.Descriptor instead.
 func (*WaitsRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WaitsRequest) GetFromUnixNs() uint64 {
@@ -2487,7 +2555,7 @@ type WaitsResponse struct {
 
 func (x *WaitsResponse) Reset() {
 	*x = WaitsResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2567,7 @@ func (x *WaitsResponse) String() string {
 func (*WaitsResponse) ProtoMessage() {}
 
 func (x *WaitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[31]
+	mi := &file_tessera_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2580,7 @@ func (x *WaitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitsResponse.ProtoReflect.Descriptor instead.
 func (*WaitsResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WaitsResponse) GetLongest() []*TimeSpent {
@@ -2556,7 +2624,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2636,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[32]
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2649,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -2845,7 +2913,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2925,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2938,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Archive) GetUrl() string {
@@ -2895,7 +2963,7 @@ type StopBackup struct {
 
 func (x *StopBackup) Reset() {
 	*x = StopBackup{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2975,7 @@ func (x *StopBackup) String() string {
 func (*StopBackup) ProtoMessage() {}
 
 func (x *StopBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2988,7 @@ func (x *StopBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopBackup.ProtoReflect.Descriptor instead.
 func (*StopBackup) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type PurgeRequest struct {
@@ -2935,7 +3003,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3015,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3028,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PurgeRequest) GetPrefix() []byte {
@@ -3000,7 +3068,7 @@ type PurgeResponse struct {
 
 func (x *PurgeResponse) Reset() {
 	*x = PurgeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3080,7 @@ func (x *PurgeResponse) String() string {
 func (*PurgeResponse) ProtoMessage() {}
 
 func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3093,7 @@ func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeResponse.ProtoReflect.Descriptor instead.
 func (*PurgeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PurgeResponse) GetKept() []string {
@@ -3047,7 +3115,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3127,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3140,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -3111,7 +3179,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3191,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3204,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type CutNowRequest struct {
@@ -3147,7 +3215,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3227,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3240,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type CutNowResponse struct {
@@ -3184,7 +3252,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3264,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3277,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -3230,7 +3298,7 @@ type ConfirmCutRequest struct {
 
 func (x *ConfirmCutRequest) Reset() {
 	*x = ConfirmCutRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3310,7 @@ func (x *ConfirmCutRequest) String() string {
 func (*ConfirmCutRequest) ProtoMessage() {}
 
 func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3323,7 @@ func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCutRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConfirmCutRequest) GetArchive() *Archive {
@@ -3287,7 +3355,7 @@ type ConfirmCutResponse struct {
 
 func (x *ConfirmCutResponse) Reset() {
 	*x = ConfirmCutResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3367,7 @@ func (x *ConfirmCutResponse) String() string {
 func (*ConfirmCutResponse) ProtoMessage() {}
 
 func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3380,7 @@ func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type FindWritesRequest struct {
@@ -3324,7 +3392,7 @@ type FindWritesRequest struct {
 
 func (x *FindWritesRequest) Reset() {
 	*x = FindWritesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3404,7 @@ func (x *FindWritesRequest) String() string {
 func (*FindWritesRequest) ProtoMessage() {}
 
 func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3417,7 @@ func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesRequest.ProtoReflect.Descriptor instead.
 func (*FindWritesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindWritesRequest) GetOwedBy() uint32 {
@@ -3370,7 +3438,7 @@ type FindWritesResponse struct {
 
 func (x *FindWritesResponse) Reset() {
 	*x = FindWritesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3450,7 @@ func (x *FindWritesResponse) String() string {
 func (*FindWritesResponse) ProtoMessage() {}
 
 func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3463,7 @@ func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesResponse.ProtoReflect.Descriptor instead.
 func (*FindWritesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindWritesResponse) GetLogged() []*Region {
@@ -3431,7 +3499,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3511,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3524,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Region) GetStart() []byte {
@@ -3497,7 +3565,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3577,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3590,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -3547,7 +3615,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3627,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3640,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type LoadRequest struct {
@@ -3589,7 +3657,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3669,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3682,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -3671,7 +3739,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3751,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3764,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -3738,7 +3806,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3818,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3831,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -3796,7 +3864,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3876,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3889,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -3841,7 +3909,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3921,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3934,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -3901,7 +3969,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +3981,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +3994,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -4055,7 +4123,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4135,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4148,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *KeptRows) GetName() string {
@@ -4108,7 +4176,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4188,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4201,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -4167,7 +4235,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4247,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4260,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -4218,7 +4286,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4298,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4311,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -4262,7 +4330,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4342,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4355,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -4307,7 +4375,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4387,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4400,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -4361,7 +4429,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4441,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4454,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -4427,7 +4495,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4507,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4520,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -4479,7 +4547,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4559,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4572,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -4542,7 +4610,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +4622,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +4635,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -4670,7 +4738,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4750,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4763,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -4715,7 +4783,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4795,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4808,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -4768,7 +4836,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4848,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4861,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -4830,7 +4898,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +4910,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +4923,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -4903,7 +4971,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +4983,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +4996,7 @@ func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckAttempt_Id.ProtoReflect.Descriptor instead.
 func (*StuckAttempt_Id) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{25, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *StuckAttempt_Id) GetHomeKey() []byte {
@@ -4956,7 +5024,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4968,7 +5036,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5049,7 @@ func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestTrace_Attempt.ProtoReflect.Descriptor instead.
 func (*RequestTrace_Attempt) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *RequestTrace_Attempt) GetId() []byte {
@@ -5017,7 +5085,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5029,7 +5097,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5042,7 +5110,7 @@ func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestTrace_Event.ProtoReflect.Descriptor instead.
 func (*RequestTrace_Event) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{28, 1}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *RequestTrace_Event) GetAtUs() uint64 {
@@ -5209,7 +5277,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06writer\x18\x03 \x01(\rR\x06writer\":\n" +
 	"\tQuietPeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xf7\x02\n" +
+	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xb5\x03\n" +
 	"\vRangeReport\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x123\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x15.tessera.v1.ConditionR\tcondition\x12\x18\n" +
@@ -5222,7 +5290,13 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\asuspect\x18  \x01(\bR\asuspect\x12\x1f\n" +
 	"\vhas_orphans\x18! \x01(\bR\n" +
 	"hasOrphans\x12/\n" +
-	"\bdisputes\x18\" \x03(\v2\x13.tessera.v1.DisputeR\bdisputes\"\xe1\x01\n" +
+	"\bdisputes\x18\" \x03(\v2\x13.tessera.v1.DisputeR\bdisputes\x12<\n" +
+	"\rdisputed_rows\x18# \x03(\v2\x17.tessera.v1.DisputedRowR\fdisputedRows\"Z\n" +
+	"\vDisputedRow\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05staleB\b\n" +
+	"\x06_value\"\xe1\x01\n" +
 	"\aDispute\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\tR\aattempt\x12\x17\n" +
 	"\aunix_ns\x18\x02 \x01(\x04R\x06unixNs\x12\x19\n" +
@@ -5540,7 +5614,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -5566,149 +5640,151 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*Base)(nil),                 // 21: tessera.v1.Base
 	(*QuietPeer)(nil),            // 22: tessera.v1.QuietPeer
 	(*RangeReport)(nil),          // 23: tessera.v1.RangeReport
-	(*Dispute)(nil),              // 24: tessera.v1.Dispute
-	(*CopyProgress)(nil),         // 25: tessera.v1.CopyProgress
-	(*StuckRequest)(nil),         // 26: tessera.v1.StuckRequest
-	(*StuckResponse)(nil),        // 27: tessera.v1.StuckResponse
-	(*StuckAttempt)(nil),         // 28: tessera.v1.StuckAttempt
-	(*TraceRequest)(nil),         // 29: tessera.v1.TraceRequest
-	(*TraceResponse)(nil),        // 30: tessera.v1.TraceResponse
-	(*RequestTrace)(nil),         // 31: tessera.v1.RequestTrace
-	(*TimeSpent)(nil),            // 32: tessera.v1.TimeSpent
-	(*WaitsRequest)(nil),         // 33: tessera.v1.WaitsRequest
-	(*WaitsResponse)(nil),        // 34: tessera.v1.WaitsResponse
-	(*ChangeRequest)(nil),        // 35: tessera.v1.ChangeRequest
-	(*Archive)(nil),              // 36: tessera.v1.Archive
-	(*StopBackup)(nil),           // 37: tessera.v1.StopBackup
-	(*PurgeRequest)(nil),         // 38: tessera.v1.PurgeRequest
-	(*PurgeResponse)(nil),        // 39: tessera.v1.PurgeResponse
-	(*ProbeArchiveRequest)(nil),  // 40: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil), // 41: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),        // 42: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),       // 43: tessera.v1.CutNowResponse
-	(*ConfirmCutRequest)(nil),    // 44: tessera.v1.ConfirmCutRequest
-	(*ConfirmCutResponse)(nil),   // 45: tessera.v1.ConfirmCutResponse
-	(*FindWritesRequest)(nil),    // 46: tessera.v1.FindWritesRequest
-	(*FindWritesResponse)(nil),   // 47: tessera.v1.FindWritesResponse
-	(*Region)(nil),               // 48: tessera.v1.Region
-	(*WriteBaseRequest)(nil),     // 49: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 50: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),          // 51: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),          // 52: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),         // 53: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),       // 54: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 55: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 56: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 57: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 58: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 59: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 60: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 61: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 62: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 63: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 64: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 65: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 66: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 67: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 68: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 69: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 70: tessera.v1.ComparedReplica
-	nil,                          // 71: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 72: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 73: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 74: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Attempt)(nil), // 75: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 76: tessera.v1.RequestTrace.Event
+	(*DisputedRow)(nil),          // 24: tessera.v1.DisputedRow
+	(*Dispute)(nil),              // 25: tessera.v1.Dispute
+	(*CopyProgress)(nil),         // 26: tessera.v1.CopyProgress
+	(*StuckRequest)(nil),         // 27: tessera.v1.StuckRequest
+	(*StuckResponse)(nil),        // 28: tessera.v1.StuckResponse
+	(*StuckAttempt)(nil),         // 29: tessera.v1.StuckAttempt
+	(*TraceRequest)(nil),         // 30: tessera.v1.TraceRequest
+	(*TraceResponse)(nil),        // 31: tessera.v1.TraceResponse
+	(*RequestTrace)(nil),         // 32: tessera.v1.RequestTrace
+	(*TimeSpent)(nil),            // 33: tessera.v1.TimeSpent
+	(*WaitsRequest)(nil),         // 34: tessera.v1.WaitsRequest
+	(*WaitsResponse)(nil),        // 35: tessera.v1.WaitsResponse
+	(*ChangeRequest)(nil),        // 36: tessera.v1.ChangeRequest
+	(*Archive)(nil),              // 37: tessera.v1.Archive
+	(*StopBackup)(nil),           // 38: tessera.v1.StopBackup
+	(*PurgeRequest)(nil),         // 39: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),        // 40: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),  // 41: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil), // 42: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),        // 43: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),       // 44: tessera.v1.CutNowResponse
+	(*ConfirmCutRequest)(nil),    // 45: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),   // 46: tessera.v1.ConfirmCutResponse
+	(*FindWritesRequest)(nil),    // 47: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),   // 48: tessera.v1.FindWritesResponse
+	(*Region)(nil),               // 49: tessera.v1.Region
+	(*WriteBaseRequest)(nil),     // 50: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 51: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),          // 52: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),          // 53: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),         // 54: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),       // 55: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 56: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 57: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 58: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 59: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 60: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 61: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 62: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 63: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 64: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 65: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 66: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 67: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 68: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 69: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 70: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 71: tessera.v1.ComparedReplica
+	nil,                          // 72: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 73: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 74: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 75: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Attempt)(nil), // 76: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 77: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	71, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	72, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	72, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	73, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	73, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	74, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
 	1,  // 12: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
-	25, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
-	24, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
-	0,  // 15: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
-	28, // 16: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	74, // 17: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
-	31, // 18: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
-	32, // 19: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	75, // 20: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	32, // 21: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
-	32, // 22: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	63, // 23: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	64, // 24: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	65, // 25: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	66, // 26: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	62, // 27: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	36, // 28: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
-	37, // 29: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
-	36, // 30: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	36, // 31: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	48, // 32: tessera.v1.FindWritesResponse.logged:type_name -> tessera.v1.Region
-	48, // 33: tessera.v1.FindWritesResponse.archived:type_name -> tessera.v1.Region
-	48, // 34: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
-	52, // 35: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	60, // 36: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	59, // 37: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	58, // 38: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	57, // 39: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	70, // 40: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 41: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	76, // 42: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	6,  // 43: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 44: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 45: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 46: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 47: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	26, // 48: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	29, // 49: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	33, // 50: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	35, // 51: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	54, // 52: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	56, // 53: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	68, // 54: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	40, // 55: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	42, // 56: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	44, // 57: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	46, // 58: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	49, // 59: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	51, // 60: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	38, // 61: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	3,  // 62: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 63: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 64: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 65: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 66: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 67: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	27, // 68: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	30, // 69: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	34, // 70: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	67, // 71: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	55, // 72: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	61, // 73: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	69, // 74: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	41, // 75: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	43, // 76: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	45, // 77: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	47, // 78: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	50, // 79: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	53, // 80: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	39, // 81: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	4,  // 82: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	63, // [63:83] is the sub-list for method output_type
-	43, // [43:63] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
+	25, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
+	24, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
+	0,  // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
+	29, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
+	75, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	32, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
+	33, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
+	76, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	33, // 22: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
+	33, // 23: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
+	64, // 24: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	65, // 25: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	66, // 26: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	67, // 27: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	63, // 28: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	37, // 29: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	38, // 30: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	37, // 31: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	37, // 32: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
+	49, // 33: tessera.v1.FindWritesResponse.logged:type_name -> tessera.v1.Region
+	49, // 34: tessera.v1.FindWritesResponse.archived:type_name -> tessera.v1.Region
+	49, // 35: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
+	53, // 36: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	61, // 37: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	60, // 38: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	59, // 39: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	58, // 40: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	71, // 41: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	2,  // 42: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	77, // 43: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	6,  // 44: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	8,  // 45: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	10, // 46: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	14, // 47: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	16, // 48: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	27, // 49: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	30, // 50: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	34, // 51: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	36, // 52: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	55, // 53: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	57, // 54: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	69, // 55: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	41, // 56: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	43, // 57: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	45, // 58: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	47, // 59: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	50, // 60: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	52, // 61: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	39, // 62: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	3,  // 63: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	7,  // 64: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	9,  // 65: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	11, // 66: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	15, // 67: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	17, // 68: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	28, // 69: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	31, // 70: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	35, // 71: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	68, // 72: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	56, // 73: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	62, // 74: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	70, // 75: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	42, // 76: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	44, // 77: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	46, // 78: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	48, // 79: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	51, // 80: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	54, // 81: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	40, // 82: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	4,  // 83: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	64, // [64:84] is the sub-list for method output_type
+	44, // [44:64] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -5722,9 +5798,10 @@ func file_tessera_v1_admin_proto_init() {
 	}
 	file_tessera_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[32].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[33].OneofWrappers = []any{
 		(*ChangeRequest_Move)(nil),
 		(*ChangeRequest_Cancel)(nil),
 		(*ChangeRequest_Split)(nil),
@@ -5742,9 +5819,9 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[54].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -5753,16 +5830,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[73].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -18,6 +18,7 @@ use crate::output::{escape, some_of};
 
 /// For how long a dispute that has ended is still shown.
 const SHOWN_FOR: Duration = Duration::from_hours(24);
+const KEYS_MAX: usize = 4;
 
 /// One sentence for each attempt, as the replica tells it that has come furthest.
 pub fn alarms(reports: &Reports) -> Vec<String> {
@@ -43,8 +44,9 @@ fn alarm(reports: &Reports, range: u64, dispute: &pb::Dispute) -> Option<String>
     let is_recent = now() < Timestamp(dispute.unix_ns) + SHOWN_FOR;
     let words = match dispute.state() {
         DisputeState::Open => format!(
-            "{nodes} differ in range {range} on {subject}. The range halts until a majority of its replicas agree, so \
-             bring back any that is absent. If that cannot be, `tessera range resume {range} --keep NODE` goes on with one node's rows"
+            "{nodes} differ in range {range} on {subject}.{} The range halts until a majority of its replicas agree, so \
+             bring back any that is absent. If that cannot be, `tessera range resume {range} --keep NODE` goes on with one node's rows",
+            values(reports, range)
         ),
         DisputeState::Inconclusive if is_recent => format!(
             "{nodes} differed in range {range} on {subject}, and nothing showed which is right; \
@@ -64,6 +66,25 @@ fn alarm(reports: &Reports, range: u64, dispute: &pb::Dispute) -> Option<String>
         _ => return None,
     };
     Some(format!("{words}; see \"Replicas differ\" in docs/troubleshooting.md"))
+}
+
+/// A sentence for each of the first few keys at which the replicas of a halted range hold different values.
+fn values(reports: &Reports, range: u64) -> String {
+    let mut holders = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for report in reports.values() {
+        for row in report.ranges.iter().filter(|it| it.range == range).flat_map(|it| &it.disputed_rows) {
+            let name = format!("{}{}", report.name, if row.stale { " (which is behind)" } else { "" });
+            holders.entry(&row.key).or_default().entry(&row.value).or_default().push(name);
+        }
+    }
+    holders.retain(|_, values| values.len() > 1);
+    let sentences = holders.into_iter().take(KEYS_MAX).map(|(key, values)| {
+        let values = values.into_iter().map(|(value, names)| {
+            format!("{} on {}", value.as_deref().map_or("absent".into(), escape), names.join(" and "))
+        });
+        format!(" Key {} is {}.", escape(key), some_of(values))
+    });
+    sentences.collect()
 }
 
 pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, common: &Common) -> Result<()> {

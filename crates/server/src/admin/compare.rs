@@ -6,8 +6,6 @@ use tessera_node::Handle;
 use tessera_protocol::{Evidence, Finding};
 use tonic::Status;
 
-const SHOWN_BYTES_MAX: usize = 256;
-
 pub async fn page(node: &Handle, request: &pb::CompareRequest) -> Result<pb::CompareResponse, Status> {
     let span = Span { start: Key::new(&request.start), end: Key::new(&request.end) };
     let all = Span { start: Span::data().start, end: Span::system().end };
@@ -33,7 +31,7 @@ fn replica((node, finding): (NodeId, Finding), evidence: &[(NodeId, Evidence)]) 
     };
     let evidence =
         evidence.iter().find(|(other, _)| *other == node).map(|(_, it)| it.clone()).unwrap_or_default();
-    let shown = |value: Value| value[..value.len().min(SHOWN_BYTES_MAX)].to_vec().into();
+    let shown = |value: Value| Evidence::shown(&value).to_vec().into();
     pb::ComparedReplica {
         node: node.0,
         finding: finding.into(),

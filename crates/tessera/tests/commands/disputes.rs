@@ -60,6 +60,8 @@ fn two_replicas_that_differ_halt_until_an_operator_keeps_one() {
     dev.signal("n3", Signal::KILL);
     dev.spawn(["txn", "add alice -1"]).wait().succeeds();
     alarm(&dev, "n1, n2 differ in range 1");
+    let halt = alarm(&dev, "Key alice is 899 on n1, 99 on n2.");
+    assert!(halt.contains("`tessera range resume 1 --keep NODE`"), "{halt}");
     eventually("the range halts", || {
         dev.run("range resume 1").stderr.contains("--keep must name").then_some(())
     });

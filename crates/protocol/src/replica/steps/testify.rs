@@ -3,13 +3,15 @@
 //! It needs a copy, and nobody gives one while the dispute is open. Its rows count only if both parties have read just
 //! those versions. Otherwise it could side with a replica that has lost a later write.
 
-use tessera_model::Version;
+use tessera_model::{CellView, Key, Value, Version};
 
+use crate::Evidence;
 use crate::check::Check;
 use crate::context::Context;
 use crate::dispute::Dispute;
 use crate::format::message::{Message, ToShare};
 use crate::replica::Replica;
+use crate::report::DisputedRow;
 
 impl Replica {
     /// The dispute that its old rows might settle.
@@ -45,6 +47,26 @@ impl Replica {
             dispute.checks.insert(context.me, Some(ours));
             let now = context.now();
             self.change_disputes(context, |disputes| disputes.merge(&dispute, now));
+        }
+    }
+
+    /// An operator who must choose between replicas needs their values, and a halted range answers no read.
+    pub(in crate::replica) fn show_disputed_rows(&mut self, context: &mut Context) {
+        if !self.disputes.are_open() || !self.is_halted_by_dispute(context) {
+            return self.disputes.rows.clear();
+        }
+        let is_stale = self.floors.is_behind() || !self.catch_up.is_filled_but_for_holes();
+        let Self { group, executor, catch_up, disputes, .. } = self;
+        let gaps = catch_up.gaps(group);
+        let keys = || disputes.keys().iter().filter(|key| !gaps.iter().any(|gap| gap.contains(key)));
+        let keys = || keys().filter(|key| group.range.span.contains(key));
+        if executor.fetch(context, group.id(), keys().map(|key| CellView::Value(key))) {
+            let row = |key: &Key| {
+                let row = executor.fetched_row(context, CellView::Value(key));
+                let value = row.map(|row| Value::new(Evidence::shown(&row.value)));
+                DisputedRow { key: key.clone(), value, is_stale }
+            };
+            disputes.rows = keys().map(row).collect();
         }
     }
 

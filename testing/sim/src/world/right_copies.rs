@@ -1,0 +1,90 @@
+//! Who has the right row while another has a wrong one, and whether a storm has taken so many of them that no design could win.
+//!
+//! `journal/witnesses.md` proves the three limits. In the third an operator chooses, which excuses nothing. A copy ceases to count
+//! only by a fault or by leaving the range, so a replica that has overwritten its right row is no excuse.
+
+use std::collections::BTreeMap;
+
+use tessera_map::Range;
+use tessera_model::{Cell, Key, NodeId, Row};
+
+use super::World;
+use crate::id::MachineId;
+use crate::machine::Machine;
+
+pub struct RightCopies {
+    cell: Cell,
+    holders: BTreeMap<NodeId, MachineId>,
+    /// A fault has destroyed one.
+    has_lost_one: bool,
+    /// Since then, a majority that had none has found all of them silent.
+    were_silent: bool,
+}
+
+impl RightCopies {
+    pub fn beside(world: &World, account: &Key, wrong: MachineId) -> Self {
+        let cell = Cell::Value(account.clone());
+        let sound =
+            world.machines.iter().filter(|it| it.id != wrong && it.disk.store.rows.contains_key(&cell));
+        let holders = sound.filter_map(|machine| Some((machine.node?, machine.id))).collect();
+        Self { cell, holders, has_lost_one: false, were_silent: false }
+    }
+
+    /// Call it after each turn.
+    pub fn watch(&mut self, world: &World) {
+        let Some(map) = &world.monitor.newest else { return };
+        let (range, mut holders) = (map.range_of(self.cell.key()), std::mem::take(&mut self.holders));
+        holders.retain(|node, &mut id| {
+            let machine = &world.machines[id];
+            let is_destroyed =
+                machine.node != Some(*node) || !map.is_present(*node) || self.has_hole(machine);
+            self.has_lost_one |= is_destroyed;
+            !is_destroyed && range.holders().contains(node)
+        });
+        for (node, machine) in holders_of(world, range) {
+            let row = self.row(machine);
+            if row.is_some() && holders.values().any(|&other| self.row(&world.machines[other]) == row) {
+                holders.insert(node, machine.id);
+            }
+        }
+        let finds_them_silent = |machine: &Machine| {
+            machine.process.as_ref().is_some_and(|it| {
+                holders.keys().all(|node| it.report.quiet.iter().any(|(other, _)| other == node))
+            })
+        };
+        self.were_silent |= self.has_lost_one
+            && range
+                .generations()
+                .any(|open| open.quorum(|node| map.is_present(node) && !holders.contains_key(&node)))
+            && world.machines.iter().any(finds_them_silent);
+        self.holders = holders;
+    }
+
+    /// The limit that accounts for this kind of breach, if the run has met one.
+    pub fn excuse(&self, world: &World, breach: &str) -> Option<&'static str> {
+        let range = world.monitor.newest.as_ref()?.range_of(self.cell.key());
+        let is_wrong = ["money is made or lost", "a wrong read", "a wrong outcome"].contains(&breach);
+        if breach.starts_with("stuck") {
+            holders_of(world, range).all(|(_, machine)| self.has_hole(machine)).then_some("every-copy-lost")
+        } else if self.has_lost_one && self.holders.is_empty() {
+            is_wrong.then_some("every-right-copy-lost")
+        } else {
+            (is_wrong && self.were_silent).then_some("the-only-majority-was-wrong")
+        }
+    }
+
+    fn has_hole(&self, machine: &Machine) -> bool {
+        machine.disk.store.lost().iter().any(|hole| hole.contains(self.cell.key()))
+    }
+
+    fn row<'a>(&self, machine: &'a Machine) -> Option<&'a Row> {
+        machine.disk.store.rows.get(&self.cell).filter(|_| !self.has_hole(machine))
+    }
+}
+
+fn holders_of<'a>(world: &'a World, range: &Range) -> impl Iterator<Item = (NodeId, &'a Machine)> {
+    let holders = range.holders();
+    let is_present = |node| world.monitor.newest.as_ref().is_some_and(|map| map.is_present(node));
+    let nodes = world.machines.iter().filter_map(|machine| Some((machine.node?, machine)));
+    nodes.filter(move |&(node, _)| holders.contains(&node) && is_present(node))
+}

@@ -1,0 +1,63 @@
+//! W9: replicas that differ come to a dispute, and the range goes on once that is settled.
+
+use super::*;
+
+fn await_halt(cluster: &mut Script, machine: u32) {
+    cluster.run_until(|cluster| replica(cluster, machine).unwrap().condition == Condition::Disputed);
+}
+
+/// The payer's range is not the hub, and so applies nothing until the hub has believed one of its parts.
+#[test]
+fn two_replicas_that_differ_on_a_wide_attempt_halt_their_range() {
+    let mut plan = unattended_plan(&[RANGES[1], RANGES[2], RANGES[0]]);
+    plan.limits.direct_ranges = 2;
+    let mut cluster = funded(Script::with(plan));
+    cluster.plant(1, SLOW, Some("90"));
+    cluster.expect_to_differ(2);
+    cluster.kill(3);
+    let guard = Guard { key: Key::new(SLOW), test: Test::AtLeast(50) };
+    let adds = [(SLOW, -50), (PAYER, 25), (PAYEE, 25)].map(|(key, sum)| Operation::Add(Key::new(key), sum));
+    cluster.write(11, vec![guard], adds.into());
+    cluster.run_until(|cluster| cluster.report(2).ranges[0].condition == Condition::Disputed);
+    cluster.overrule(2, Overrule::KeepRows(RangeId(3)));
+    cluster.run_for(FORGETTING * 3);
+    assert_eq!([PAYER, PAYEE, SLOW].map(|key| cluster.read(11, key)), ["10", "0", "0"]);
+}
+
+/// The payee's range has heard one ruling from each, and the wrong replica gets no copy.
+#[test]
+fn the_word_of_a_replica_that_is_outvoted_holds_up_no_other_range() {
+    let mut cluster = with_a_wrong_balance_on(1);
+    cluster.expect_to_differ(2);
+    cluster.kill(3);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    begin_to_pay(&mut cluster, 11, PAYEE, 50);
+    await_halt(&mut cluster, 2);
+    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+    cluster.run_for(FORGETTING * 3);
+    assert_eq!(cluster.read(11, PAYEE), "0");
+}
+
+/// The replica that was kept first loses a block before it has given a copy.
+#[test]
+fn keeping_a_replica_that_was_outvoted_outvotes_the_other() {
+    let mut cluster = with_a_wrong_balance_on(1);
+    cluster.expect_to_differ(2);
+    cluster.kill(3);
+    begin_to_pay(&mut cluster, 11, "k0/near", 50);
+    await_halt(&mut cluster, 1);
+    let no_copy = cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
+    cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
+    cluster.kill(1);
+    cluster.lose_keys(1, "k0/x", "k0/y");
+    cluster.start(1);
+    cluster.run_for(ms(500));
+    cluster.overrule(1, cluster.word_for(1));
+    cluster.lift(no_copy);
+    cluster.run_for(FORGETTING * 2);
+    await_halt(&mut cluster, 2);
+    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+    cluster.run_for(FORGETTING * 3);
+    assert_balance(&cluster, &[1, 2], PAYER, "10");
+}

@@ -24,7 +24,7 @@ impl Spared {
         self.span.contains(key) && self.own.include(key, Version { at, ..version })
     }
 
-    /// All such rows lie in these, and no hole does.
+    /// All such rows lie in these, and no hole does. The receiver also keeps its outcomes there, since none ever changes.
     pub fn spans(&self) -> Spans {
         self.own.within(&self.span).map(|(span, _)| span).filter(|span| !span.is_empty()).collect()
     }

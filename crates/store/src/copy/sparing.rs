@@ -25,20 +25,21 @@ pub fn add_chunk(rows: &Rows, draft: &mut Draft, chunk: Option<&[u8]>, spared: &
     }
     let last = theirs.last().map_or((Family::Short, &[][..]), |&(family, key, _)| (family, key));
     let mut unstaged = theirs.iter().copied().peekable();
-    for family in [Family::Short, Family::Long] {
+    for family in Family::ALL {
         for span in spared.spans().iter() {
             let mut keys = draft.unstaged_of(family, family.bounds(span));
             match chunk {
                 Some(_) if last.0 < family => continue,
-                Some(_) if last.0 == family => keys.end = keys.end.min(last.1.to_vec()),
+                Some(_) if last.0 == family => keys.end = keys.end.min([last.1, &[0]].concat()),
                 _ => {}
             }
             while !keys.is_empty() {
-                let (lost, next) = rows.steadily(|| find_lost(rows, family, &keys, &theirs, spared))?;
-                for (key, stored) in &lost {
+                let (kept, next) = rows.steadily(|| find_kept(rows, family, &keys, &theirs, spared))?;
+                for (key, stored) in &kept {
                     while let Some(row) = unstaged.next_if(|row| (row.0, row.1) < (family, &key[..])) {
                         add_either(rows, draft, row, spared)?;
                     }
+                    unstaged.next_if(|row| (row.0, row.1) == (family, &key[..]));
                     draft.add_row(&rows.tables, (family, key, stored))?;
                 }
                 keys.start = next;
@@ -50,29 +51,35 @@ pub fn add_chunk(rows: &Rows, draft: &mut Draft, chunk: Option<&[u8]>, spared: &
 
 type OwnedRow = (Vec<u8>, Vec<u8>);
 
-/// The first of this store's rows that the source lacks but has not deleted, and the key from which to look for more.
-fn find_lost(
+/// The first of this store's rows that the source lacks but has not deleted, or that are outcomes which it has otherwise.
+/// With them comes the key from which to look for more.
+fn find_kept(
     rows: &Rows,
     family: Family,
     keys: &Bounds,
     theirs: &[StoredRow],
     spared: &Spared,
 ) -> Result<(Vec<OwnedRow>, Vec<u8>), Error> {
-    let (mut lost, mut bytes, mut next) = (Vec::new(), 0, keys.end.clone());
+    let (mut kept, mut bytes, mut next) = (Vec::new(), 0, keys.end.clone());
     Walk { families: &[family], keys: keys.clone(), reverse: false }.run(rows, |key, stored| {
         if bytes >= BATCH_BYTES {
             next = key.to_vec();
             return Ok(false);
         }
-        if theirs.binary_search_by_key(&(family, key), |row| (row.0, row.1)).is_err()
-            && spared.keeps_missing(key, family.view_row(stored)?.version)
-        {
+        let place = theirs.binary_search_by_key(&(family, key), |row| (row.0, row.1)).ok();
+        let is_kept = match family {
+            Family::Outcomes => place.is_none_or(|place| theirs[place].2 != stored),
+            Family::Short | Family::Long => {
+                place.is_none() && spared.keeps_missing(key, family.view_row(stored)?.version)
+            }
+        };
+        if is_kept {
             bytes += key.len() + stored.len();
-            lost.push((key.to_vec(), stored.to_vec()));
+            kept.push((key.to_vec(), stored.to_vec()));
         }
         Ok(true)
     })?;
-    Ok((lost, next))
+    Ok((kept, next))
 }
 
 /// Adds the source's row, or else whatever this store has in its place.

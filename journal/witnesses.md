@@ -44,8 +44,8 @@ At cluster version 8, 150 seeds had the same digest as without the witnesses. Fo
 
 - Every voter loads the row of a lone read, and reads each scan. `verify-all-writes false` restores single reads.
 - While one replica is dead and another replays, answers wait for the replay. In the script that is 114 ms in place of 61 ms, and it grows with the absence.
-- A copy that is not from a leaver costs one comparison of its range, at one page of 128 KiB for each two round trips. Until that ends, answers go at the pace of the slower of the two other replicas.
-  A test with one slow link measured 309 ms in place of 4 ms, for about 25 s for each 10 MB.
+- A copy that is not from a leaver costs one comparison of its range. Until that ends, answers go at [the pace of the slower](bug-after-a-copy-one-slow-link-sets-the-pace.md) of the two other replicas.
+- Each base of the archive costs one comparison too.
 - A wrong row beside a lost disk halts its range, where version 8 chose at random.
 - A check takes 40 bytes on the wire in place of 22.
 
@@ -55,11 +55,6 @@ The cost in throughput, for transfers, reads, scans and moves, has not been meas
 
 | what | test |
 |---|---|
-| A replica that misses a merge with an idle range takes the idle half's resolved time, so W10 spares none of its rows. Two such copies can overwrite both right rows. The time should be kept for each span. | shown on real processes |
-| A base is read from one replica, so a wrong row that nothing has used reaches the archive. Its chunks could be compared before they are given out. | `a_wrong_row_that_nothing_has_used_reaches_no_base` |
-| A copy takes a row that its source has lost for deleted. Closing that needs a record of deletions. | `a_copy_leaves_an_old_row_that_its_source_has_lost` |
-| Two second-hand replicas that have both kept the right row outvote nobody, so the range halts with all three up. | shown on real processes |
-| A mark does not end while the range grows at both ends of what is left to compare. | none |
-| The alarm of a halt names the keys, but not the two values, and `tessera check` cannot read a halted range. | none |
-| A replica that is behind, or has a hole and has not testified, cannot be kept, although it may have the only right row. | harsh seeds |
-| The simulator does not check whether a harsh seed that fails meets one of the three proofs, so its suite runs them without lost disks and blocks. | |
+| The sums of quiet adds that pass one another have no check, and a slice is made by one replica. A wrong balance that never rests is archived until the hottest keys are compared. A second replica's hash of each slice would close that. | none |
+| A lost row among keys that were deleted during a straggler's absence is [taken for deleted](bug-a-copy-takes-a-lost-row-for-deleted.md). | none |
+| A replica that is behind cannot be kept, although it may have the only right row. It lacks confirmed writes, so it would have to take a copy first and outvote its source afterwards. The alarm shows its value, for the operator to write. | none |

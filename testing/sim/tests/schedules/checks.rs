@@ -72,6 +72,11 @@ fn wants_copy(message: &Message) -> bool {
 
 #[track_caller]
 fn assert_repaired(cluster: &mut Script, balance: &str) {
+    assert_repairs(cluster, balance, 1);
+}
+
+#[track_caller]
+fn assert_repairs(cluster: &mut Script, balance: &str, outvoted: u64) {
     cluster.run_for(FORGETTING * 3);
     assert_eq!(
         [1, 2, 3].map(|machine| cluster.stored_value(machine, PAYER).unwrap_or_default()),
@@ -79,7 +84,7 @@ fn assert_repaired(cluster: &mut Script, balance: &str) {
     );
     assert_eq!([1, 2, 3].map(|machine| condition(cluster, machine)), [Condition::Current; 3]);
     assert_eq!([1, 2, 3].map(|machine| replica(cluster, machine).unwrap().records), [0; 3]);
-    assert_eq!(cluster.count(Event::Outvoted), 1);
+    assert_eq!(cluster.count(Event::Outvoted), outvoted);
     cluster.commit(7, &["k0"]);
 }
 
@@ -440,7 +445,7 @@ fn an_outvoted_replica_gives_no_rows_even_after_restarts_until_an_operator_keeps
     assert_eq!(cluster.count(Event::CopyInstalled), 0);
     assert_eq!(condition(&cluster, 1), Condition::Disputed);
     cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
-    assert_repaired(&mut cluster, "89");
+    assert_repairs(&mut cluster, "89", 3);
 }
 
 /// Of five replicas one is away, and will hear only the wrong one, before its repair or after it.

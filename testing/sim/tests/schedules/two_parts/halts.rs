@@ -61,3 +61,27 @@ fn keeping_a_replica_that_was_outvoted_outvotes_the_other() {
     cluster.run_for(FORGETTING * 3);
     assert_balance(&cluster, &[1, 2], PAYER, "10");
 }
+
+/// 1 and 2 differ on a sum, which 3 has forgotten in a restart. No page arrives until both have restarted too.
+#[test]
+fn replicas_that_have_differed_are_compared_in_the_end() {
+    let mut cluster = with_a_wrong_balance_on(1);
+    let checks = cluster.discard_messages(|_, message| {
+        matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::WideChecks(_)))
+    });
+    assert_eq!(pay(&mut cluster, 11, "k0/near", 1), COMMITTED);
+    cluster.run_for(ms(500));
+    let pages = cluster.discard_messages(|_, message| is_evaluated(message));
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.lift(checks);
+    cluster.run_for(FORGETTING * 3);
+    assert!(cluster.count(Event::ChecksDiffer) > 0 && cluster.count(Event::Outvoted) == 0);
+    for machine in 1..=3 {
+        cluster.kill(machine);
+        cluster.start(machine);
+    }
+    cluster.lift(pages);
+    cluster.run_for(FORGETTING * 2);
+    assert_balance(&cluster, RANGES[0], PAYER, "9");
+}

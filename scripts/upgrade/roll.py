@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
 """Upgrades a cluster of the older release node by node, rolls it back, upgrades it again and finalizes.
 
-All the while it commits audited transfers and moves a range a second. An error or a failed audit
-fails the run. So does any one range that has transfers waiting and answers none for over 250 ms, and a move
-that fails although its newcomer was running.
+All the while it commits audited transfers and moves a range a second, with a backup running. An error, a failed audit
+or an archive that does not verify fails the run. So does any one range that has transfers waiting and answers
+none for over 250 ms, and a move that fails although its newcomer was running.
 At the end the older release must refuse a folder, and be refused as a peer.
 """
 
 import argparse
 import io
 import json
+import os
 import subprocess
 import sys
 import tarfile
@@ -72,7 +73,7 @@ def check_refusals(cluster: Cluster, old: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", nargs="?", type=Path, help="the older binary (default: built from git)")
-    parser.add_argument("--version", type=int, choices=RELEASES, default=8, help="the one to build from git")
+    parser.add_argument("--version", type=int, choices=RELEASES, default=8, help="that of the older binary")
     parser.add_argument("--new", type=Path, default=ROOT / "target/release/tessera")
     parser.add_argument("--rate", type=int, default=2000, help="transfers a second")
     parser.add_argument("--seconds", type=int, default=90)
@@ -81,9 +82,13 @@ def main() -> None:
     old, new = (options.old or build_old(RELEASES[options.version])).resolve(), options.new.resolve()
 
     with temporary_cluster(old, len(NAMES), options.base_port) as cluster:
+        os.environ["TESSERA_ARCHIVES"] = archive = f"file://{cluster.folder}/archive"
         for name in NAMES:
             cluster.start(name, old)
         cluster.run("init")
+        # Version 7 has no backups, so its own begins at the end.
+        if options.version > 7:
+            cluster.run(f"backup start --to {archive}")
         transfers = f"bench transfer --any-cluster --rate {options.rate} --moves-per-second 1 --json"
         cluster.run(f"{transfers} --seconds 2")
 
@@ -98,11 +103,14 @@ def main() -> None:
         print(f"{time.monotonic() - began:5.1f} s: finalized", file=sys.stderr)
         if time.monotonic() - began > options.seconds - pause:
             sys.exit("the load has ended too early; give more --seconds")
+        cluster.run("backup now --base" if options.version > 7 else f"backup start --to {archive}")
 
         output, _ = load.communicate(timeout=options.seconds + PATIENCE_SECONDS)
         print(output, end="")
         sys.stderr.writelines(f"{line}\n" for line in failed_moves(cluster))
         cluster.run("check --dry-run")
+        cluster.run("backup stop")
+        print(cluster.run(f"backup verify --from {archive}"), file=sys.stderr)
         check_refusals(cluster, old)
         for name in NAMES:
             for sign in ["panicked", "cannot be trusted", "no message that this version understands"]:

@@ -17,6 +17,8 @@ import traceback
 import urllib.request
 from pathlib import Path
 
+from groups import in_group
+
 CONTROL = os.environ.get("CONTROL") == "1"
 FOLDER = Path(tempfile.mkdtemp(prefix="scene-"))
 FOLDER.chmod(0o755)
@@ -82,13 +84,13 @@ class Cluster:
     def start(self, number):
         port = self.port(number)
         self.processes[number] = spawn(
+            *in_group(7000 + number),
             *f"tessera serve --small --name n{number} --zone z{(number - 1) % 3} --data-dir {FOLDER}/n{number}".split(),
             *f"--listen 127.0.0.1:{port} --peer-listen 127.0.0.1:{port + 1} --http-listen 127.0.0.1:{port + 2}".split(),
             *["--archives", f"file://{FOLDER}", *self.serve],
             *(["--client-advertise", self.advertise(number)] if self.advertise else []),
             stderr=open(FOLDER / f"n{number}.log", "a"),
             stdout=subprocess.DEVNULL,
-            group=7000 + number,
         )
 
     def signal(self, number, which):

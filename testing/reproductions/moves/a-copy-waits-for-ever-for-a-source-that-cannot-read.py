@@ -41,8 +41,8 @@ class Cluster:
             sys.exit(2)
 
     def spawn(self, argv, log=os.devnull, **more):
-        pin = lambda: os.sched_setaffinity(0, self.cores)
-        self.children.append(subprocess.Popen(argv, stdout=-3, stderr=open(log, "a"), preexec_fn=pin, env=self.env, **more))
+        pinned = ["taskset", "--cpu-list", ",".join(map(str, self.cores)), *argv]
+        self.children.append(subprocess.Popen(pinned, stdout=-3, stderr=open(log, "a"), env=self.env, **more))
         return self.children[-1].pid
 
     def run(self, *words, timeout=60):

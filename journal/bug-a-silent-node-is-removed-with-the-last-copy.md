@@ -7,6 +7,7 @@ Three holders were drained while the bucket was away, and then suspended. Each r
 
 **Fix.** For a silent node, the command asks all others which keys and times their logs have, by the new call `FindWrites`. One of them also reads what the archive lacks, from
 the silent node's last note on. The removal is refused unless the logs have all of that. If no node can read the archive, all other members must answer, and their logs must go on from what they know to be archived.
+`node disown` could lose the same writes, and makes the same check.
 
 **Cost.** A refusal takes three ticks and five seconds, and up to 40 seconds more if the archive hangs. Below version 9 there are no notes, so any gap since the oldest base needs `--force`.
 While a node of release 0.8.0 runs, the command still only warns.

@@ -14,6 +14,7 @@ use tessera_protocol::backup::{Region, Regions};
 use tonic::Code;
 
 use super::health::failures;
+use crate::alarms::needing;
 use crate::cluster::{Cluster, PATIENCE, ask, ask_each};
 use crate::exit::Exit;
 use crate::output::note;
@@ -26,24 +27,24 @@ const READERS_MAX: usize = 2;
 enum Risk {
     None,
     HasLeftovers,
-    /// It is silent, and some writes were found nowhere else.
+    /// Some writes were found nowhere else.
     Unaccounted,
-    /// It is silent, and some nodes' release cannot tell what they have.
+    /// Some nodes' release cannot tell what they have.
     Unknown,
 }
 
-/// Gives the nodes a few ticks to ship.
-async fn assess(cluster: &Cluster, name: &str) -> Result<Risk> {
+/// Gives the nodes a few ticks to ship. A node that `is_drained` must ship all that it has.
+async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk> {
     let Some((member, archive)) = cluster.map.member_named(name).zip(cluster.map.archive()) else {
         return Ok(Risk::None);
     };
     let deadline = Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5);
     loop {
-        let mut reports = cluster.reports(|node| node == member.id).await;
+        let mut reports = cluster.reports(|node| is_drained && node == member.id).await;
         let risk = match reports.remove(&member.id).and_then(|report| report.archive) {
             Some(archive) if archive.has_leftovers => Risk::HasLeftovers,
             Some(_) => Risk::None,
-            None => risk_of_silent(cluster, member).await?,
+            None => risk_without(cluster, member).await?,
         };
         if matches!(risk, Risk::None | Risk::Unknown) || Instant::now() >= deadline {
             return Ok(risk);
@@ -52,8 +53,8 @@ async fn assess(cluster: &Cluster, name: &str) -> Result<Risk> {
     }
 }
 
-async fn risk_of_silent(cluster: &Cluster, silent: &Member) -> Result<Risk> {
-    let others = cluster.present().filter(|member| member.id != silent.id);
+async fn risk_without(cluster: &Cluster, leaver: &Member) -> Result<Risk> {
+    let others = cluster.present().filter(|member| member.id != leaver.id);
     let mut others = Vec::from_iter(others.map(|member| &member.profile.client_address));
     fastrand::shuffle(&mut others);
     let request = |owed_by| pb::FindWritesRequest { owed_by };
@@ -79,7 +80,7 @@ async fn risk_of_silent(cluster: &Cluster, silent: &Member) -> Result<Risk> {
     };
     for address in readers.iter().take(READERS_MAX) {
         let read =
-            ask(address, READER_PATIENCE, async |admin| admin.find_writes(request(Some(silent.id.0))).await);
+            ask(address, READER_PATIENCE, async |admin| admin.find_writes(request(Some(leaver.id.0))).await);
         if let Ok(found) = read.await {
             return Ok(judge(regions_of(&found.lacking)));
         }
@@ -101,7 +102,7 @@ fn regions_of(regions: &[pb::Region]) -> Regions {
 }
 
 pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result<()> {
-    let why = match assess(cluster, name).await? {
+    let why = match assess(cluster, name, true).await? {
         Risk::HasLeftovers if !force => {
             "has unshipped writes, and may have their last copy; try again once it can write to the archive"
         }
@@ -116,8 +117,20 @@ pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result
     Err(Exit::Refused.because(format!("{name} {why}, or accept a gap in the archive with --force")))
 }
 
+/// It is silent if a range needs the disk. That has a refusal of its own, which `--force` would overrule too.
+pub async fn check_disowning(cluster: &Cluster, name: &str) -> Result<()> {
+    if assess(cluster, name, false).await? != Risk::Unaccounted
+        || needing(&cluster.map, &cluster.reports(|_| true).await, cluster.node(name)?.id).is_some()
+    {
+        return Ok(());
+    }
+    Err(Exit::Refused.because(format!(
+        "the disk of {name} may have the last copy of unshipped writes; let it ship them, or accept a gap in the archive with --force"
+    )))
+}
+
 pub async fn warn_of_unshipped_writes(cluster: &Cluster, name: &str) {
-    warn(cluster, name, assess(cluster, name).await.unwrap_or(Risk::Unknown)).await
+    warn(cluster, name, assess(cluster, name, true).await.unwrap_or(Risk::Unknown)).await
 }
 
 /// A node of an older build tells only whether its last try has failed.

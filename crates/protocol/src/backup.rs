@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Cell, Epoch, Key, RangeId, Row, Span, Timestamp};
+use tessera_model::{Cell, Epoch, Key, Position, RangeId, Row, Span, Timestamp};
 
 pub(crate) use self::bases::Bases;
 pub use self::first_copies::FirstCopy;
@@ -121,6 +121,8 @@ pub struct Duty {
 pub(crate) struct Backup {
     /// The epoch that set the archive.
     archive: Option<Epoch>,
+    /// The batch that installs the rows of a restore. A slow disk can take long over that, and the founder does not serve before.
+    pub first_rows_in: Position,
     pub ticks: Ticks,
     pub shipping: Shipping,
     pub inquiries: Inquiries,

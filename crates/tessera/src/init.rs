@@ -14,6 +14,9 @@ use crate::founding;
 use crate::output::{count, some_of};
 use crate::roll_call::{Answer, RollCall};
 
+/// What a founder's store may take over each range of a restore, beside `--timeout`.
+const INSTALL_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Found a cluster from running nodes with empty data folders, once
 ///
 /// --addr names every founder. Nodes that come later need only `serve --join`.
@@ -40,7 +43,10 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         Some(map) => map,
         None => founding.found(answers, args.timeout).await?,
     };
-    wait_for(RollCall::serving(&common.addr), args.timeout, Exit::Unknown).await?;
+    let installs =
+        map.restored().and_then(|_| map.members().map(|member| map.held_by(member.id).count()).max());
+    let limit = args.timeout.saturating_add(INSTALL_PATIENCE * installs.unwrap_or(0) as u32);
+    wait_for(RollCall::serving(&common.addr), limit, Exit::Unknown).await?;
     let (cluster, ranges) = (format!("{:016x}", map.cluster().0), map.ranges().count() - 1);
     let nodes: Vec<_> = map.members().map(|member| &member.profile.name).collect();
     let mut founded = json!({"cluster": cluster, "epoch": map.epoch(), "nodes": nodes, "ranges": ranges});

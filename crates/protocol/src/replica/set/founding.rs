@@ -1,5 +1,7 @@
 //! The first batch of a founder of a restored cluster (C7).
 
+use tessera_model::Position;
+
 use super::Replicas;
 use crate::backup::{FirstCopy, lacks_first_rows};
 use crate::context::Context;
@@ -16,8 +18,9 @@ impl Replicas {
         }
     }
 
-    /// Call it after that checkpoint, in the same batch.
-    pub fn install_first_copies(&mut self, context: &mut Context, copies: &[FirstCopy]) {
+    /// Call it after that checkpoint, in the same batch. Returns what the store must have before the rows can be read.
+    pub fn install_first_copies(&mut self, context: &mut Context, copies: &[FirstCopy]) -> Position {
+        let mut position = Position::default();
         for copy in copies {
             let range = context.map.range_of(&copy.span.start).clone();
             match self
@@ -27,9 +30,11 @@ impl Replicas {
                 Some(replica) => {
                     context.write(Fact::Sealed(copy.id, copy.hash));
                     replica.executor.install(context, range.id, copy.id, copy.span.clone());
+                    position = replica.last_edit();
                 }
                 None => context.output.bulk.push(BulkWork::Discard(copy.id)),
             }
         }
+        position
     }
 }

@@ -117,3 +117,13 @@ fn a_late_founder_uses_its_rows_unless_its_range_has_changed() {
         assert_hold(&mut cluster, &[3], &cut);
     }
 }
+
+/// `C7-serves-unstored`. `tessera init` returns once all serve, and reads would wait until they timed out.
+#[test]
+fn a_founder_does_not_serve_until_its_store_has_the_rows() {
+    let mut cluster = restore(&cut_with_clocks_ahead(0), &[1, 2, 3]);
+    cluster.stall_store(2, ms(20_000));
+    cluster.run_for(ms(10_000));
+    assert!(cluster.report(1).serving && !cluster.report(2).serving);
+    serving(cluster);
+}

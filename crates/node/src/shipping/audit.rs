@@ -14,27 +14,28 @@ use super::{Job, Link, ShippingError};
 
 /// An audit reads the heads of all nodes' objects, so the nodes take turns of about so many ticks.
 const TURN_TICKS: u32 = 10;
-/// It rests for at least so many times as long as it took.
+/// It rests for at least as long as it took, and for so many times its cost.
 const REST_FACTOR: u32 = 50;
 /// A request that has hung, or a wait for a core, says nothing of its cost. So no more than this counts for each byte that it read.
 const COST_OF_A_BYTE_MAX: Duration = Duration::from_micros(4);
 const WAKE_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) fn keep(link: &Link) {
-    let (mut ended, mut took, mut asked) = (Instant::now(), Duration::ZERO, Vec::new());
+    let (mut ended, mut least_rest, mut asked) = (Instant::now(), Duration::ZERO, Vec::new());
     while link.line.lock().inbox.is_some() {
         thread::sleep(WAKE_EVERY);
         let Some(archive) = link.archive.get() else { continue };
         let turns = if link.is_failing(Job::Audit) { 1 } else { link.map.lock().members().count() as u32 };
-        let rest = (link.destination().tick * TURN_TICKS * turns).max(took * REST_FACTOR);
+        let rest = (link.destination().tick * TURN_TICKS * turns).max(least_rest);
         // While the archive is away, that failure says all.
         let is_due =
             if link.is_failing(Job::Slices) { has_mended_label(archive) } else { ended.elapsed() >= rest };
         if is_due {
             let (began, read_before) = (Instant::now(), archive.read_bytes());
             let result = audit(link, archive, &mut asked);
-            took =
-                began.elapsed().min(COST_OF_A_BYTE_MAX.mul_f64((archive.read_bytes() - read_before) as f64));
+            let took = began.elapsed();
+            let cost = took.min(COST_OF_A_BYTE_MAX.mul_f64((archive.read_bytes() - read_before) as f64));
+            least_rest = took.max(cost * REST_FACTOR);
             link.note(Job::Audit, result.map_err(ShippingError::Unrestorable));
             ended = Instant::now();
         }

@@ -92,6 +92,10 @@ impl Archive {
         self.wait(self.bucket.delete(notes.iter().map(|note| note.name()).collect()))
     }
 
+    pub(crate) fn last_closed(&self) -> Result<Option<Timestamp>> {
+        Ok(self.notes(NoteKind::Closed)?.last().map(|note| Timestamp(note.number)))
+    }
+
     pub(crate) fn pruned_before(&self) -> Result<Timestamp> {
         Ok(Timestamp(self.notes(NoteKind::Pruned)?.last().map_or(0, |note| note.number)))
     }

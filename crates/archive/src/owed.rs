@@ -54,7 +54,7 @@ impl Archive {
 
     /// The names of the members that may yet ship something from before this time. `None` if no node has passed it.
     pub(crate) fn debtors_before(&self, time: Timestamp) -> Result<Option<Vec<String>>> {
-        if self.notes(NoteKind::Closed)?.iter().any(|closed| closed.number >= time.0) {
+        if self.last_closed()? >= Some(time) {
             return Ok(Some(vec![]));
         }
         let (mut passed, mut newest) = (Vec::new(), None::<Debtor>);

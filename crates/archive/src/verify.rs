@@ -118,6 +118,7 @@ impl Archive {
         for note in self.notes(NoteKind::Settings)? {
             self.note(note).map(drop).or_else(&mut *on_problem)?;
         }
+        let closed = self.last_closed()?;
         let mut parts = self.parts(Timestamp::MAX, on_problem)?;
         let mut rest = parts.split_off(parts.partition_point(|part| part.from < start.parts));
         let mut numbers = self.progress().count("checking part", 0..rest.len());
@@ -150,6 +151,7 @@ impl Archive {
         })?;
         let windows = self.windows_of(&parts, &coverage)?;
         problems.extend(windows.gaps.iter().cloned().map(Error::from));
+        problems.extend(windows.end.iter().filter_map(|end| end.before_closing(closed)).map(Error::from));
         if problems.is_empty() && windows.restorable.is_empty() {
             problems.extend(windows.end.clone().map(Error::from));
         }

@@ -8,7 +8,7 @@ use tessera_model::{Key, Span, Timestamp};
 
 use super::section::Pace;
 use crate::region::keys_of;
-use crate::{Archive, Gap, NoteKind, Region, Result, despite_deletions};
+use crate::{Archive, Gap, Region, Result, despite_deletions};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct End {
@@ -25,7 +25,7 @@ pub enum Beyond {
     Nothing,
     /// Writes of the last few seconds, for which only some keys were shipped.
     RaggedEnd,
-    /// Slices that go on after this.
+    /// Slices that go on after this, or did when the archive was closed.
     Gap(Gap),
     /// Later writes or rows. These are the times at which the keys' slices end, earliest first.
     Writes(Vec<(Span, Timestamp)>),
@@ -35,6 +35,14 @@ pub enum Beyond {
 /// for another.
 pub fn raggedness(tick: Duration) -> Duration {
     tick.max(Duration::from_secs(1)) * 2 + Duration::from_secs(3)
+}
+
+impl Gap {
+    /// What this end of some keys' slices lacks of an archive that was closed at that time, and was then whole there.
+    pub(crate) fn before_closing(&self, closed: Option<Timestamp>) -> Option<Self> {
+        let region = self.region.intersect(&Region::all_keys(Timestamp(0)..closed?));
+        (!region.is_empty()).then_some(Self { region, kind: self.kind })
+    }
 }
 
 impl Archive {
@@ -47,17 +55,19 @@ impl Archive {
 
     /// The time and the gaps come from one survey, so that an object which it missed cannot pass for the end.
     fn find_end(&self, tick: Duration) -> Result<End> {
-        let newest = self.survey_newest()?;
+        let (closed, newest) = (self.last_closed()?, self.survey_newest()?);
         let at = *newest.window.end();
-        let is_closed =
-            self.notes(NoteKind::Closed)?.iter().any(|it| newest.window.contains(&Timestamp(it.number)));
+        let is_closed = closed.is_some_and(|closed| newest.window.contains(&closed));
         let breaks = newest.coverage.breaks(&Region::all_keys(at..Timestamp::MAX));
         let (ends, gaps): (Vec<_>, Vec<_>) =
             breaks.into_iter().partition(|gap| gap.region.times.end == Timestamp::MAX);
         // What was shipped since the survey does not count.
         let last = ends.iter().map(|end| end.region.times.start).max().unwrap_or(at);
         let ragged_until = at + raggedness(tick);
-        let beyond = if let Some(gap) = gaps.into_iter().min_by_key(|gap| gap.region.times.start) {
+        let cut_off = ends.iter().filter_map(|end| end.before_closing(closed));
+        let beyond = if let Some(gap) =
+            gaps.into_iter().chain(cut_off).min_by_key(|gap| gap.region.times.start)
+        {
             Beyond::Gap(gap)
         } else if newest.last_base > ragged_until || self.has_writes(&Region::all_keys(ragged_until..last))? {
             Beyond::Writes(reaches(&ends))

@@ -115,6 +115,7 @@ impl Stall {
 impl Archive {
     /// The first time after this one that the slices of all keys cover, if they also cover one in the last two periods.
     /// Else a range may be stuck, and the search would read all that the others have shipped since.
+    /// If there is none, the time at which the archive was closed will do, since it has then lost its end.
     fn sequel(&self, after: Timestamp) -> Result<Option<Timestamp>> {
         let stages = self.stages(after..Timestamp::MAX, &mut Err)?;
         let first_in = |stages: &[Stage]| -> Result<_> {
@@ -130,7 +131,9 @@ impl Archive {
             Ok(None)
         };
         let (earlier, last) = stages.split_at(stages.len().saturating_sub(2));
-        let Some(late) = first_in(last)? else { return Ok(None) };
+        let Some(late) = first_in(last)?.or(self.last_closed()?.filter(|&time| time > after)) else {
+            return Ok(None);
+        };
         Ok(Some(first_in(earlier)?.unwrap_or(late)).filter(|&time| time > after))
     }
 }

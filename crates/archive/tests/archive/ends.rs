@@ -45,6 +45,23 @@ fn the_ragged_end_is_as_long_as_the_tick_needs() {
 }
 
 #[test]
+fn an_archive_that_ends_before_it_was_closed_has_a_gap() {
+    let (_folder, archive) = fresh();
+    base(10).write(&archive, &[]);
+    ship(&archive, 1, all(10..20), &[]);
+    archive.put_note(NoteKind::Closed, 30, &[]).unwrap();
+    assert!(matches!(archive.end(archive.tick()).unwrap().beyond, Beyond::Gap(_)));
+    assert!(archive.verify(drop).unwrap().problems[0].to_string().contains("between 20 and 30"));
+    let options = FeedOptions { patience: Duration::ZERO, ..FeedOptions::default() };
+    let mut feed = archive.follow(Some(since(20)), options).unwrap();
+    fails_with((0..3).try_for_each(|_| feed.poll().map(drop)), &["between 20 and 30"]);
+
+    ship(&archive, 1, all(20..30), &[]);
+    assert_eq!(archive.end(archive.tick()).unwrap().beyond, Beyond::Nothing);
+    assert!(archive.verify(drop).unwrap().problems.is_empty());
+}
+
+#[test]
 fn a_folder_that_is_away_does_not_look_empty() {
     let (folder, archive) = fresh();
     archive.put_note(NoteKind::Settings, 1, b"revoked").unwrap();

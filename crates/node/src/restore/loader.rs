@@ -98,15 +98,16 @@ impl<'a> Loader<'a> {
     fn open(&self, load: &Arc<Load>) -> Result<Archive, LoadError> {
         let (access, scratch) = (self.options.resources.archives.clone(), self.options.data_dir.clone());
         let ((sender, opened), shared) = (mpsc::sync_channel(1), load.clone());
+        let admin = load.order.admin.as_ref().filter(|_| !access.has_own_authority);
+        // Only this takes keys that may list objects.
+        let checks_admin = admin.is_some();
         let open = move || -> Result<_, ShippingError> {
             let archive = access.open_source(&shared.order, scratch)?;
-            Ok((ArchivedSettings::revoked_in(&archive)?, archive))
+            Ok((if checks_admin { ArchivedSettings::revoked_in(&archive)? } else { None }, archive))
         };
         threads::spawn("restore-read", move || drop(sender.send(open()))).map_err(Error::Thread)?;
         let (revoked, archive) = load.receive(&opened)??;
-        let Some(admin) =
-            load.order.admin.as_ref().filter(|_| !self.options.resources.archives.has_own_authority)
-        else {
+        let Some(admin) = admin else {
             return Ok(archive);
         };
         let revoked = revoked.ok_or(LoadError::RevokedUnknown)?;

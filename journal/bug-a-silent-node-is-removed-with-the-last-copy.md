@@ -2,6 +2,7 @@
 
 An independent, model-run test of the remaining leads found it, with `removing-a-silent-node-says-nothing-of-its-unshipped-writes.py`.
 Three holders were drained while the bucket was away, and then suspended. Each removal succeeded, and the archive got a gap.
+A test of the operator's tools showed the same for a node that is still starting, with `a-node-that-is-starting-is-removed-with-its-unshipped-writes.py`.
 
 **Cause.** `node remove` asked only the node itself. A first fix added a warning, since it could not tell such a node from a dead one whose fellows have everything.
 

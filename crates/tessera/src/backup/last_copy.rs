@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tessera_api::pb;
 use tessera_console::ArchiveHealth;
-use tessera_map::Member;
-use tessera_model::{Key, Span, Timestamp};
+use tessera_model::{Key, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 use tonic::Code;
 
@@ -44,7 +43,7 @@ async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk>
         let risk = match reports.remove(&member.id).and_then(|report| report.archive) {
             Some(archive) if archive.has_leftovers => Risk::HasLeftovers,
             Some(_) => Risk::None,
-            None => risk_without(cluster, member).await?,
+            None => risk_without(cluster, &[member.id]).await?,
         };
         if matches!(risk, Risk::None | Risk::Unknown) || Instant::now() >= deadline {
             return Ok(risk);
@@ -53,12 +52,17 @@ async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk>
     }
 }
 
-async fn risk_without(cluster: &Cluster, leaver: &Member) -> Result<Risk> {
-    let others = cluster.present().filter(|member| member.id != leaver.id);
+/// Whether the archive and the other nodes' logs lack writes that these nodes may have.
+pub async fn may_have_last_copy(cluster: &Cluster, nodes: &[NodeId]) -> Result<bool> {
+    Ok(!nodes.is_empty() && risk_without(cluster, nodes).await? == Risk::Unaccounted)
+}
+
+async fn risk_without(cluster: &Cluster, leavers: &[NodeId]) -> Result<Risk> {
+    let others = cluster.present().filter(|member| !leavers.contains(&member.id));
     let mut others = Vec::from_iter(others.map(|member| &member.profile.client_address));
     fastrand::shuffle(&mut others);
-    let request = |owed_by| pb::FindWritesRequest { owed_by };
-    let answers = ask_each(&others, PATIENCE, async |admin| admin.find_writes(request(None)).await).await;
+    let request = pb::FindWritesRequest { owed_by: None };
+    let answers = ask_each(&others, PATIENCE, async |admin| admin.find_writes(request).await).await;
     let (mut archived, mut logged, mut readers) = (vec![], vec![], vec![]);
     for (address, answer) in others.iter().zip(answers) {
         match answer {
@@ -79,18 +83,28 @@ async fn risk_without(cluster: &Cluster, leaver: &Member) -> Result<Risk> {
         if wanted.without(&archived).without(&logged).is_empty() { Risk::None } else { Risk::Unaccounted }
     };
     for address in readers.iter().take(READERS_MAX) {
-        let read =
-            ask(address, READER_PATIENCE, async |admin| admin.find_writes(request(Some(leaver.id.0))).await);
-        if let Ok(found) = read.await {
-            return Ok(judge(regions_of(&found.lacking)));
+        if let Some(lacking) = read_lacking(address, leavers).await {
+            return Ok(judge(lacking));
         }
     }
     // Without the archive, the logs must go on from what their nodes know to be there. Older writes could be missing
     // only if several holders were.
     let onwards = |Region { span, times }| Region { span, times: times.start..Timestamp::MAX };
     let wanted = Regions::from_iter(archived.iter().map(onwards));
-    let is_known = readers.len() == others.len() && wanted.latest(&Span::data()).is_some();
+    let is_known =
+        leavers.len() == 1 && readers.len() == others.len() && wanted.latest(&Span::data()).is_some();
     Ok(if is_known { judge(wanted) } else { Risk::Unaccounted })
+}
+
+async fn read_lacking(address: &str, debtors: &[NodeId]) -> Option<Regions> {
+    let mut lacking = vec![];
+    for debtor in debtors {
+        let request = pb::FindWritesRequest { owed_by: Some(debtor.0) };
+        lacking.extend(
+            ask(address, READER_PATIENCE, async |admin| admin.find_writes(request).await).await.ok()?.lacking,
+        );
+    }
+    Some(regions_of(&lacking))
 }
 
 fn regions_of(regions: &[pb::Region]) -> Regions {

@@ -14,6 +14,7 @@ use tessera_model::{Epoch, NodeId, RangeId, Timestamp};
 use tonic::Code;
 
 use super::health::failures;
+use super::last_copy::may_have_last_copy;
 use crate::cluster::{Cluster, PATIENCE, ask};
 use crate::exit::Exit;
 use crate::output::{note, some_of};
@@ -74,26 +75,29 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
     }
 }
 
-/// Also waits until no node that answers has older writes to ship. A new holder's base can make the present restorable before that.
+/// Also waits until no node has older writes that only it could ship. A new holder's base can make the present restorable before that.
 pub async fn wait_until_shipped(cluster: &mut Cluster) -> Result<Timestamp> {
     let at = wait_until_restorable(cluster, false).await?;
-    let is_behind = |archive: &pb::ArchiveReport| (1..at.0).contains(&archive.unshipped_from);
-    let (mut reports, mut shown_at) = (cluster.reports(|_| true).await, Instant::now());
-    // A holder that does not serve neither ships nor learns what others have, so it counts as down.
-    reports.retain(|_, report| report.serving || report.archive.as_ref().is_some_and(|it| it.has_leftovers));
+    // A holder that does not serve neither ships nor learns what others have, so it counts as silent.
+    let is_behind = |report: &pb::ReportResponse| {
+        let archive = report.archive.as_ref().filter(|archive| report.serving || archive.has_leftovers)?;
+        Some((1..at.0).contains(&archive.unshipped_from))
+    };
+    let (mut left, mut shown_at) =
+        (Vec::from_iter(cluster.present().map(|member| member.id)), Instant::now());
     loop {
-        reports.retain(|_, report| report.archive.as_ref().is_some_and(is_behind));
-        if reports.is_empty() {
+        let reports = cluster.reports(|node| left.contains(&node)).await;
+        let word_of = |node: &NodeId| reports.get(node).and_then(is_behind);
+        left.retain(|node| word_of(node) != Some(false));
+        if left.iter().all(|node| word_of(node).is_none()) && !may_have_last_copy(cluster, &left).await? {
             return Ok(at);
         }
         if shown_at.elapsed() >= SHOWN_EVERY {
             shown_at = Instant::now();
-            let names = reports.keys().filter_map(|&node| Some(&cluster.map.member(node)?.profile.name));
+            let names = left.iter().filter_map(|&node| Some(&cluster.map.member(node)?.profile.name));
             note(format_args!("waiting for the older writes of {}", some_of(names)));
         }
         tokio::time::sleep(ASKED_EVERY).await;
-        let later = cluster.reports(|node| reports.contains_key(&node)).await;
-        reports.extend(later);
     }
 }
 

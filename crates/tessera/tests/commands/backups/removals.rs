@@ -36,6 +36,7 @@ fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes()
     dev.run("node disown n4").fails(4, "may have the last copy of unshipped writes");
 
     let mut feed = place.spawn(&format!("feed --since {first}"));
+    dev.run("backup stop").fails(4, "the backup goes on");
     eventually("the feed names them", || feed.stderr().contains("may yet ship these").then_some(()));
     let _revived = start_again(&dev, "n5", &place);
     eventually("it is removed", || (dev.run("node remove n4").code == Some(0)).then_some(()));

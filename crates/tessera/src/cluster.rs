@@ -108,6 +108,8 @@ pub struct Cluster {
     /// The client address of the node that is being followed.
     address: String,
     pub map: Map,
+    /// [`SHORT_PATIENCE`], and twice what the first call took, since the cluster may be far away.
+    short_patience: Duration,
 }
 
 impl Cluster {
@@ -117,17 +119,20 @@ impl Cluster {
         let mut trying = FuturesUnordered::new();
         let mut reasons = BTreeMap::new();
         loop {
-            trying.extend(untried.next().map(async |address| (address, first_map(address).await)));
+            trying.extend(
+                untried.next().map(async |address| (address, Instant::now(), first_map(address).await)),
+            );
             match timeout(HEAD_START, trying.next()).await {
-                Ok(Some((address, Ok((channel, map))))) => {
+                Ok(Some((address, began, Ok((channel, map))))) => {
                     keep_to(map.cluster());
                     _ = GATEWAY.set((address.clone(), channel));
-                    return Ok(Self { address: address.clone(), map });
+                    let short_patience = (SHORT_PATIENCE + 2 * began.elapsed()).min(PATIENCE);
+                    return Ok(Self { address: address.clone(), map, short_patience });
                 }
-                Ok(Some((_, Err(status)))) if status.code() == Code::PermissionDenied => {
+                Ok(Some((_, _, Err(status)))) if status.code() == Code::PermissionDenied => {
                     return Err(Exit::Denied.because(status.message()));
                 }
-                Ok(Some((address, Err(status)))) => {
+                Ok(Some((address, _, Err(status)))) => {
                     _ = reasons.insert(address, format!("{address}: {}", status.message()))
                 }
                 Err(_slow) => {}
@@ -143,7 +148,7 @@ impl Cluster {
 
     /// Waits a moment for a newer map. A node that has none may be cut off, so the next wait is on another.
     pub async fn follow(&mut self) {
-        let asked = timeout(FOLLOW + SHORT_PATIENCE, newer_map(&self.address, self.map.epoch()));
+        let asked = timeout(FOLLOW + self.short_patience, newer_map(&self.address, self.map.epoch()));
         match asked.await {
             Ok(Ok(Some(map))) if self.may_lead_to(&map) => return self.map = map,
             Ok(Ok(None)) | Err(_) => {}
@@ -171,7 +176,7 @@ impl Cluster {
 
     /// Takes the followed node's map if it is newer, and does not wait for one.
     pub async fn refresh(&mut self) {
-        if let Ok(Ok(Some(map))) = timeout(SHORT_PATIENCE, newer_map(&self.address, Epoch(0))).await
+        if let Ok(Ok(Some(map))) = timeout(self.short_patience, newer_map(&self.address, Epoch(0))).await
             && self.may_lead_to(&map)
             && map.epoch() > self.map.epoch()
         {
@@ -294,7 +299,7 @@ impl Cluster {
     }
 
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
-        self.ask_for_reports(wanted, SHORT_PATIENCE).await
+        self.ask_for_reports(wanted, self.short_patience).await
     }
 
     /// A member's address may have passed to a node of another name, or to one of another cluster, which refuses.
@@ -346,7 +351,7 @@ impl Cluster {
     ) -> BTreeMap<NodeId, T> {
         let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
-        let answers = ask_each(addresses, SHORT_PATIENCE, call).await;
+        let answers = ask_each(addresses, self.short_patience, call).await;
         members.iter().zip(answers).filter_map(|(member, answer)| Some((member.id, answer.ok()?))).collect()
     }
 }

@@ -9,6 +9,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId, Timestamp};
 
+use crate::region::span_of;
 use crate::{Archive, Error, Note, NoteKind, Region, Result};
 
 /// The content of a [`NoteKind::Owed`].
@@ -50,6 +51,19 @@ impl Archive {
         let gaps =
             self.survey(from, &mut Err, |_, _, _| Ok(()))?.breaks(&Region::all_keys(from..Timestamp::MAX));
         Ok(gaps.into_iter().map(|gap| gap.region).collect())
+    }
+
+    /// What it lacks from this time on, the future included, but for what was pruned and no base needs.
+    pub fn wants_from(&self, from: Timestamp) -> Result<Vec<Region>> {
+        let kept = Region::all_keys(Timestamp(self.pruned_before()?.0.saturating_sub(1))..Timestamp::MAX);
+        let parts = self.parts(Timestamp::MAX, &mut Err)?;
+        let older = parts.iter().filter(|part| part.from < kept.times.start);
+        let needed =
+            older.map(|part| Region { span: span_of(&part.cells), times: part.from..kept.times.start });
+        let (coverage, asked) =
+            (self.survey(from, &mut Err, |_, _, _| Ok(()))?, Region::all_keys(from..Timestamp::MAX));
+        let wanted = needed.chain([kept.clone()]).map(|it| it.intersect(&asked)).filter(|it| !it.is_empty());
+        Ok(wanted.flat_map(|region| coverage.breaks(&region)).map(|gap| gap.region).collect())
     }
 
     /// The names of the members that may yet ship something from before this time. `None` if no node has passed it.

@@ -39,7 +39,8 @@ impl Doubt {
             (Failure::Damage, InvalidData | NotFound | UnexpectedEof) => DAMAGE_PATIENCE,
             (Failure::Damage, _) => DISK_PATIENCE,
         };
-        let failure = (segment, error.to_string());
+        // Parked files go together, as by a rule of expiry, and must not each be waited for.
+        let failure = if is_parked { Default::default() } else { (segment, error.to_string()) };
         let lasted = if self.failure == failure { self.lasted } else { Duration::ZERO };
         *self = Self { failure, lasted: lasted + tick.max(Timing::default().fence) };
         lasted >= patience

@@ -147,3 +147,13 @@ fn a_feed_whose_archive_is_begun_again_stops_and_the_next_goes_by_the_new_period
     fails_with(given(&mut old), &["between 10 and 110"]);
     assert_eq!(given(&mut follower(&archive, 110, 0)).unwrap(), [115]);
 }
+
+#[test]
+fn an_archive_wants_no_pruned_time_that_its_bases_do_without() {
+    let (_folder, archive) = fresh();
+    base(30).write(&archive, &[]);
+    ship(&archive, 1, all(35..60), &[]);
+    assert_eq!(archive.wants_from(Timestamp(10)).unwrap(), [all(10..35), all(60..u64::MAX)]);
+    archive.put_note(NoteKind::Pruned, 50, &[]).unwrap();
+    assert_eq!(archive.wants_from(Timestamp(10)).unwrap(), [all(30..35), all(60..u64::MAX)]);
+}

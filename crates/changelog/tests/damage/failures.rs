@@ -168,3 +168,11 @@ fn a_parked_file_is_given_up_only_after_minutes_and_costs_no_later_write() {
     }
     assert_eq!((0..310).find_map(|_| ship_from(&log, &lacking)), Some(lost.end.0..303));
 }
+
+#[test]
+fn many_parked_files_are_given_up_after_one_wait() {
+    let (log, archive) = stuck();
+    append_and_write(&log, 302..303);
+    let shipped = (0..400).find_map(|_| ship_from(&log, &BTreeMap::new()));
+    assert_eq!(shipped, Some(archive.keys().last().unwrap().end.0..303));
+}

@@ -1,7 +1,7 @@
 //! Carries out the protocol's orders, each with one object, and has the small ones joined later.
 
 use std::sync::mpsc::{Receiver, SyncSender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLockReadGuard;
 use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, WriteView};
@@ -22,6 +22,8 @@ pub const RECEIPTS_MAX: usize = 1024;
 pub const NEVER_RESUMED: Timestamp = Timestamp(0);
 /// Below cluster version 9 each period takes an object. A longer time without a write waits for the upgrade.
 const EMPTY_PERIODS_MAX: u32 = 2500;
+/// A look for what a log cannot read may take many heads. The next comes after so many times as long.
+const LOOK_REST_FACTOR: u32 = 10;
 
 struct Shipper<'a> {
     link: &'a Link,
@@ -31,6 +33,7 @@ struct Shipper<'a> {
     spans: Vec<Span>,
     /// Those that wait for cluster version 9.
     deferred: Regions,
+    next_look_at: Instant,
 }
 
 pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
@@ -40,6 +43,7 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
         settings: SettingsNote::default(),
         spans: vec![],
         deferred: Regions::default(),
+        next_look_at: Instant::now(),
     };
     let (mut catch_up, mut rest, mut backlog) = (CatchUp::new(false), Rest::default(), Backlog::default());
     for order in orders {
@@ -83,6 +87,24 @@ impl<'a> Shipper<'a> {
         order
     }
 
+    /// A node that was away does not know what others have shipped, and then pruned. So the oldest times of a log that cannot be read
+    /// may be needless. If they are, this gives all of the log's that are.
+    fn find_archived(
+        &mut self,
+        archive: &Archive,
+        order: &Order,
+    ) -> Result<Option<Vec<Region>>, ShippingError> {
+        let owed = self.link.with_log(|log| log.owed(order.archive)).flatten().unwrap_or_default();
+        let (owed, began) = (owed.without(&order.left_to_others), Instant::now());
+        let oldest = owed.iter().map(|region| region.times.start).min();
+        let Some(oldest) = oldest.filter(|_| began >= self.next_look_at) else { return Ok(None) };
+        let wanted =
+            archive.wants_from(oldest)?.into_iter().map(|it| Region { span: it.span, times: it.times });
+        let found = Vec::from_iter(owed.without(&wanted.collect()).iter());
+        self.next_look_at = began + began.elapsed() * LOOK_REST_FACTOR;
+        Ok(found.iter().any(|region| region.times.start == oldest).then_some(found))
+    }
+
     fn carry_out(&mut self, order: &Order) -> Result<(Vec<Region>, Ending), ShippingError> {
         let (link, archive) = (self.link, self.open());
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
@@ -104,7 +126,10 @@ impl<'a> Shipper<'a> {
         let is_idle = shipment.is_idle(period);
         let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
         let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
-        shipment.failure.map_or(Ok(()), |error| Err(ShippingError::Log(error)))?;
+        if let Some(error) = shipment.failure {
+            let found = self.find_archived(archive, order)?;
+            return found.map(|found| (found, Ending::More)).ok_or(ShippingError::Log(error));
+        }
         if regions.is_empty() {
             return Ok((regions, end));
         }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Chain, Result};
@@ -110,6 +111,8 @@ pub struct Cluster {
     pub map: Map,
     /// [`SHORT_PATIENCE`], and twice what the first call took, since the cluster may be far away.
     short_patience: Duration,
+    /// No node has reported in that time, but some have in a longer one.
+    is_distant: AtomicBool,
 }
 
 impl Cluster {
@@ -127,7 +130,12 @@ impl Cluster {
                     keep_to(map.cluster());
                     _ = GATEWAY.set((address.clone(), channel));
                     let short_patience = (SHORT_PATIENCE + 2 * began.elapsed()).min(PATIENCE);
-                    return Ok(Self { address: address.clone(), map, short_patience });
+                    return Ok(Self {
+                        address: address.clone(),
+                        map,
+                        short_patience,
+                        is_distant: false.into(),
+                    });
                 }
                 Ok(Some((_, _, Err(status)))) if status.code() == Code::PermissionDenied => {
                     return Err(Exit::Denied.because(status.message()));
@@ -148,7 +156,7 @@ impl Cluster {
 
     /// Waits a moment for a newer map. A node that has none may be cut off, so the next wait is on another.
     pub async fn follow(&mut self) {
-        let asked = timeout(FOLLOW + self.short_patience, newer_map(&self.address, self.map.epoch()));
+        let asked = timeout(FOLLOW + self.short_patience(), newer_map(&self.address, self.map.epoch()));
         match asked.await {
             Ok(Ok(Some(map))) if self.may_lead_to(&map) => return self.map = map,
             Ok(Ok(None)) | Err(_) => {}
@@ -176,7 +184,7 @@ impl Cluster {
 
     /// Takes the followed node's map if it is newer, and does not wait for one.
     pub async fn refresh(&mut self) {
-        if let Ok(Ok(Some(map))) = timeout(self.short_patience, newer_map(&self.address, Epoch(0))).await
+        if let Ok(Ok(Some(map))) = timeout(self.short_patience(), newer_map(&self.address, Epoch(0))).await
             && self.may_lead_to(&map)
             && map.epoch() > self.map.epoch()
         {
@@ -299,7 +307,19 @@ impl Cluster {
     }
 
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
-        self.ask_for_reports(wanted, self.short_patience).await
+        let mut answers = self.ask_for_reports(&wanted, self.short_patience()).await;
+        if answers.0.is_empty()
+            && self.short_patience() < PATIENCE
+            && self.present().all(|member| wanted(member.id))
+        {
+            answers = self.ask_for_reports(&wanted, PATIENCE).await;
+            self.is_distant.store(!answers.0.is_empty(), Relaxed);
+        }
+        answers
+    }
+
+    fn short_patience(&self) -> Duration {
+        if self.is_distant.load(Relaxed) { PATIENCE } else { self.short_patience }
     }
 
     /// A member's address may have passed to a node of another name, or to one of another cluster, which refuses.
@@ -351,7 +371,7 @@ impl Cluster {
     ) -> BTreeMap<NodeId, T> {
         let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
         let addresses = members.iter().map(|member| &member.profile.client_address);
-        let answers = ask_each(addresses, self.short_patience, call).await;
+        let answers = ask_each(addresses, self.short_patience(), call).await;
         members.iter().zip(answers).filter_map(|(member, answer)| Some((member.id, answer.ok()?))).collect()
     }
 }

@@ -39,13 +39,16 @@ async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk>
     };
     let deadline = Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5);
     loop {
-        let mut reports = cluster.reports(|node| is_drained && node == member.id).await;
-        let risk = match reports.remove(&member.id).and_then(|report| report.archive) {
-            Some(archive) if archive.has_leftovers => Risk::HasLeftovers,
-            Some(_) => Risk::None,
-            None => risk_without(cluster, &[member.id]).await?,
+        let report = cluster.reports(|node| is_drained && node == member.id).await.remove(&member.id);
+        let is_late = Instant::now() >= deadline;
+        let risk = match report.filter(|report| !report.candidate).map(|report| report.archive) {
+            Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
+            Some(Some(_)) => Risk::None,
+            // It is starting, and will tell soon.
+            Some(None) if !is_late => Risk::Unaccounted,
+            _ => risk_without(cluster, &[member.id]).await?,
         };
-        if matches!(risk, Risk::None | Risk::Unknown) || Instant::now() >= deadline {
+        if matches!(risk, Risk::None | Risk::Unknown) || is_late {
             return Ok(risk);
         }
         tokio::time::sleep(Duration::from_millis(250)).await;

@@ -9,6 +9,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId, Timestamp};
 
+use crate::read::windows::joined;
 use crate::region::span_of;
 use crate::{Archive, Error, Note, NoteKind, Region, Result};
 
@@ -63,7 +64,9 @@ impl Archive {
         let (coverage, asked) =
             (self.survey(from, &mut Err, |_, _, _| Ok(()))?, Region::all_keys(from..Timestamp::MAX));
         let wanted = needed.chain([kept.clone()]).map(|it| it.intersect(&asked)).filter(|it| !it.is_empty());
-        Ok(wanted.flat_map(|region| coverage.breaks(&region)).map(|gap| gap.region).collect())
+        Ok(joined(wanted.flat_map(|region| coverage.breaks(&region)).collect())
+            .map(|gap| gap.region)
+            .collect())
     }
 
     /// The names of the members that may yet ship something from before this time. `None` if no node has passed it.

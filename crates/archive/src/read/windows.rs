@@ -141,7 +141,7 @@ impl Archive {
 }
 
 /// In the order of time, with neighbours made one.
-fn joined(gaps: Vec<Gap>) -> impl Iterator<Item = Gap> {
+pub(crate) fn joined(gaps: Vec<Gap>) -> impl Iterator<Item = Gap> {
     let mut alike = BTreeMap::<_, RangeSet<_>>::new();
     for Gap { region, kind } in gaps {
         alike.entry((region.times.start, region.times.end, kind)).or_default().insert(keys_of(&region.span));

@@ -3,6 +3,7 @@
 //! The source reads it in [chunks](chunk). The receiver writes those, and the tail of later writes, into the
 //! table files of a [draft], and [staging] sees these files through to their install.
 
+mod checkpoint;
 pub mod chunk;
 mod draft;
 pub mod first;

@@ -16,6 +16,7 @@ use foldhash::HashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_map::ClusterVersion;
+use tessera_protocol::disk::CopyNote;
 use tessera_protocol::message::Message;
 use tessera_protocol::{Anchor, Author, Block, Body, Entry, Envelope, Shelved};
 
@@ -98,6 +99,8 @@ pub enum Root {
     Author,
     /// The file `NOTE` of a disk that was set aside.
     Note,
+    /// It lies in the checkpoint of an unfinished copy.
+    CopyNote,
 }
 
 impl Root {
@@ -122,6 +125,7 @@ impl Root {
             Self::Anchor => read::<Anchor>(bytes),
             Self::Author => read::<Author>(bytes),
             Self::Note => read::<Shelved>(bytes),
+            Self::CopyNote => read::<CopyNote>(bytes),
         }
     }
 }

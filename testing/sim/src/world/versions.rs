@@ -58,6 +58,9 @@ impl World {
         output.bulk.iter().try_for_each(|work| match work {
             BulkWork::StageTail(_, tail) => check(id, version, tail),
             BulkWork::Spill(_, block) => check(id, version, block),
+            BulkWork::Checkpoint { .. } => {
+                Err(Breach::new("too new: CopyNote", format!("{id} at {version:?}")))
+            }
             _ => Ok(()),
         })
     }

@@ -77,9 +77,7 @@ fn a_copy_ends_though_its_only_source_keeps_restarting() {
     cluster.finish();
 }
 
-/// An open bug: what 3 has staged does not outlast its own restart. See the README.
 #[test]
-#[should_panic(expected = "no copy ends")]
 fn a_copy_ends_though_its_receiver_keeps_restarting() {
     let mut cluster = interrupted();
     cluster.destroy(1);

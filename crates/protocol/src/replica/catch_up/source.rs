@@ -28,6 +28,8 @@ pub(super) struct Odometer {
     looked_at: Instant,
     /// For how long the receiver's disk has been idle since anything but new writes came.
     starved: Duration,
+    /// Those that earlier incarnations have staged, and those of this one.
+    pub kept_row_bytes: u64,
     pub row_bytes: u64,
     pub row_bytes_expected: u64,
     pub tail_bytes: u64,
@@ -42,12 +44,17 @@ impl Odometer {
             started_at: now,
             looked_at: now,
             starved: Duration::ZERO,
+            kept_row_bytes: 0,
             row_bytes: 0,
             row_bytes_expected: 0,
             tail_bytes: 0,
             staging: Duration::ZERO,
             pace: Pace::default(),
         }
+    }
+
+    pub fn restart(&mut self, now: Instant) {
+        (self.started_at, self.looked_at) = (now, now);
     }
 
     /// Call it before the disk is given a piece, and before it is known to have finished one.
@@ -64,6 +71,10 @@ impl Odometer {
     /// A piece has come that brings the copy nearer to its end.
     pub fn advance(&mut self) {
         self.starved = Duration::ZERO;
+    }
+
+    pub fn all_row_bytes(&self) -> u64 {
+        self.kept_row_bytes + self.row_bytes
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -90,7 +101,7 @@ impl Odometer {
         let limit = context.map.settings().copy_bytes_per_second;
         let judged = self.elapsed() >= context.timing.source_trial()
             && self.bottleneck() == Bottleneck::Source
-            && self.row_bytes < self.row_bytes_expected / 2;
+            && self.all_row_bytes() < self.row_bytes_expected / 2;
         let rate = judged.then(|| self.rate())?;
         (rate * u64::from(self.pace.copies) < limit / SLOW_PARTS).then_some(rate)
     }
@@ -103,7 +114,7 @@ impl Odometer {
         CopyProgress {
             source,
             bytes: self.row_bytes,
-            bytes_expected: self.row_bytes_expected.max(self.row_bytes),
+            bytes_expected: self.row_bytes_expected.saturating_sub(self.kept_row_bytes).max(self.row_bytes),
             elapsed: self.elapsed(),
             tail_bytes: self.tail_bytes,
             bottleneck: self.bottleneck(),

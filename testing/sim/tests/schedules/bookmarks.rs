@@ -7,7 +7,7 @@ use super::*;
 
 pub const LISTS: usize = 100;
 
-fn is_installed(cluster: &Script) -> bool {
+pub fn is_installed(cluster: &Script) -> bool {
     cluster.count(Event::CopyInstalled) > 0
 }
 
@@ -27,7 +27,7 @@ fn interrupt(cluster: &mut Script) {
 }
 
 /// 3 needs a copy, and only 2 gives it one.
-fn interrupted_once() -> Script {
+pub fn interrupted_once() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
     (plan.limits.chunk_bytes, plan.backlog_bytes) = (128, 0);
     let mut cluster = Script::with(plan);
@@ -91,6 +91,30 @@ fn a_copy_ends_though_its_receiver_keeps_restarting() {
     cluster.finish();
 }
 
+/// Without 3 the range forgets nothing, so 2 remembers more with each chunk.
+#[test]
+fn a_bookmark_does_not_grow_with_all_that_its_source_remembers() {
+    let mut cluster = interrupted_once();
+    cluster.destroy(1);
+    cluster.hang_chunks(2, ms(5000));
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    (0..50).for_each(|_| cluster.commit(2, &["k0.0"]));
+    cluster.run_for(ms(1000));
+    let listed = |message: &Message| match message {
+        Message::Range(_, ToRange::Piece { piece, .. }) => match &**piece {
+            Piece::Bookmark(bookmark) => Some(bookmark.applied.len()),
+            _ => None,
+        },
+        _ => None,
+    };
+    let bookmarks = cluster.hold_messages(move |_, message| listed(message).is_some());
+    cluster.run_until(|cluster| !cluster.held(bookmarks).is_empty());
+    assert!(replica(&cluster, 2).unwrap().records >= 50);
+    assert_eq!(cluster.held(bookmarks)[0].envelope.messages().find_map(|it| listed(&it)), Some(0));
+    cluster.finish();
+}
+
 /// No replay writes them again.
 pub fn with_lists_on_disk() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);
@@ -106,7 +130,7 @@ pub fn with_lists_on_disk() -> Script {
 }
 
 /// 1 is dead, and 3 has lost these lists of a range that takes ten of its incarnations to copy.
-fn with_a_hole(start: &str, end: &str) -> Script {
+pub fn with_a_hole(start: &str, end: &str) -> Script {
     let mut cluster = with_lists_on_disk();
     cluster.destroy(1);
     cluster.lose_keys(3, start, end);

@@ -1,0 +1,117 @@
+//! A copy goes on from its last checkpoint when its receiver restarts.
+
+use tessera_protocol::report::Event;
+
+use super::bookmarks::{LISTS, copied, interrupted_once, is_installed, with_a_hole};
+use super::*;
+
+/// Each incarnation of 3 gets about 1,000 bytes, and its disk the time to stage those.
+#[track_caller]
+fn ends_in_spite_of(mut cluster: Script, fault: impl Fn(&mut Script)) {
+    for incarnations in 1.. {
+        cluster.run_until(|cluster| is_installed(cluster) || copied(cluster) > 1000);
+        if is_installed(&cluster) {
+            break;
+        }
+        assert!(incarnations < 30, "no copy ends");
+        [1, 2].into_iter().for_each(|source| cluster.hang_chunks(source, ms(20)));
+        cluster.run_for(ms(10));
+        fault(&mut cluster);
+        cluster.start(3);
+    }
+    cluster.finish();
+}
+
+/// 1 is dead, and 3 has a checkpoint of a copy from 2.
+fn begun() -> Script {
+    let mut cluster = interrupted_once();
+    cluster.destroy(1);
+    cluster.run_for(ms(100));
+    cluster.start(2);
+    cluster
+}
+
+/// 3 needs a copy of a range that does well without it.
+fn dispensable() -> Script {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    (plan.limits.chunk_bytes, plan.backlog_bytes) = (128, 0);
+    let mut cluster = Script::with(plan);
+    cluster.kill(3);
+    (0..LISTS).for_each(|number| cluster.commit(1, &[&format!("k0.{number}")]));
+    cluster.run_for(FORGETTING * 2);
+    cluster.start(3);
+    cluster
+}
+
+/// `k0.0` is in the first chunk, and `k0.99` far behind it.
+#[test]
+fn a_copy_has_what_was_written_in_each_incarnation_of_its_receiver() {
+    ends_in_spite_of(begun(), |cluster| {
+        cluster.run_until(|cluster| cluster.report(2).serving);
+        cluster.hang_chunks(2, ms(500));
+        cluster.commit(2, &["k0.0", "k0.99"]);
+        cluster.kill(3);
+    });
+}
+
+#[test]
+fn a_copy_ends_though_both_its_ends_keep_restarting() {
+    ends_in_spite_of(begun(), |cluster| {
+        cluster.kill(2);
+        cluster.kill(3);
+        cluster.start(2);
+    });
+}
+
+#[test]
+fn a_large_hole_is_mended_though_its_replica_keeps_restarting() {
+    ends_in_spite_of(with_a_hole("k0.1", "k0.9"), |cluster| cluster.kill(3));
+}
+
+#[test]
+fn a_copy_of_an_idle_range_with_a_majority_outlasts_power_cuts_of_its_receiver() {
+    ends_in_spite_of(dispensable(), |cluster| cluster.crash(3));
+}
+
+/// An open bug: the others forget each write without 3, and then cannot go on from its bookmark. See the README.
+#[test]
+#[should_panic(expected = "no copy ends")]
+fn a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver() {
+    ends_in_spite_of(dispensable(), |cluster| {
+        cluster.kill(3);
+        cluster.commit(2, &["k0.0"]);
+        cluster.run_for(FORGETTING);
+    });
+}
+
+#[test]
+fn a_checkpoint_is_dropped_if_a_write_behind_it_is_forgotten() {
+    let mut cluster = interrupted_once();
+    cluster.run_for(ms(100));
+    cluster.kill(3);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    cluster.commit(2, &["k0.0"]);
+    cluster.run_for(FORGETTING * 2);
+    let abandoned = cluster.count(Event::CopyAbandoned);
+    cluster.start(3);
+    cluster.run_until(is_installed);
+    assert!(cluster.count(Event::CopyAbandoned) > abandoned);
+    cluster.finish();
+}
+
+/// No incarnation of 3 lasts as long as it would wait for 2 to go on.
+#[test]
+fn a_checkpoint_from_which_its_source_never_goes_on_is_given_up() {
+    let mut cluster = begun();
+    cluster.discard_messages(
+        |_, message| matches!(message, Message::Range(_, ToRange::WantCopy(request)) if request.from.is_some()),
+    );
+    for _ in 0..12 {
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.run_for(ms(5000));
+    }
+    assert!(is_installed(&cluster));
+    cluster.finish();
+}

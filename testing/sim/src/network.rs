@@ -7,6 +7,7 @@ use tessera_protocol::Envelope;
 use tessera_protocol::message::{Message, ShareId};
 
 use crate::id::{Incarnation, MachineId};
+use crate::store::encode;
 
 /// An envelope on its way.
 #[derive(Clone, Debug)]
@@ -85,6 +86,28 @@ impl Spell {
     }
 }
 
+/// All that is sent to one machine takes its turn on this.
+pub struct NarrowLink {
+    bytes_per_second: u64,
+    busy_until: Duration,
+    pub carried_bytes: u64,
+}
+
+impl NarrowLink {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, busy_until: Duration::ZERO, carried_bytes: 0 }
+    }
+
+    /// Returns when the last byte is through.
+    fn carry(&mut self, parcel: &Parcel, from: Duration) -> Duration {
+        let bytes = encode(&parcel.envelope).len() as u64;
+        self.carried_bytes += bytes;
+        self.busy_until =
+            self.busy_until.max(from) + Duration::from_micros(bytes * 1_000_000 / self.bytes_per_second);
+        self.busy_until
+    }
+}
+
 #[derive(Default)]
 pub struct Network {
     pub loss: Spell,
@@ -94,6 +117,7 @@ pub struct Network {
     pub delay: Spell,
     /// Added to whatever is sent to these machines.
     pub lateness: BTreeMap<MachineId, Duration>,
+    pub narrow_links: BTreeMap<MachineId, NarrowLink>,
     rules: BTreeMap<RuleId, Rule>,
     rules_made: u64,
     /// By sender and receiver.
@@ -135,6 +159,8 @@ impl Network {
 
     /// When the parcel arrives, if it overtakes no other on its link.
     pub fn line_up(&mut self, parcel: &Parcel, earliest: Duration) -> Duration {
+        let earliest =
+            self.narrow_links.get_mut(&parcel.to).map_or(earliest, |link| link.carry(parcel, earliest));
         let last = &mut self.last_arrivals[parcel.from.0 as usize][parcel.to.0 as usize];
         *last = (earliest + self.lateness.get(&parcel.to).copied().unwrap_or_default()).max(*last);
         *last

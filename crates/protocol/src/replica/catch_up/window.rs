@@ -6,6 +6,9 @@
 //! All of a node's copies together have only so many rows on their way as an empty path holds at the rate limit.
 //! A path that is slower, or busier, then slows them before it has much of a queue. That is no help if the path is
 //! long and narrow, nor with the tail, which has no limit. So the whole window also shrinks while pieces are late.
+//!
+//! Pieces are also late between busy nodes, so that leaves a window of some chunks. Those would be seconds on a narrow link.
+//! So a window begins with one piece, doubles in each round trip, and halves whenever a long queue has built up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +22,8 @@ use crate::{Limits, Timing};
 /// The bounds of a window, in chunks.
 const CHUNKS_MIN: usize = 2;
 pub const CHUNKS_MAX: usize = 8;
+/// The first window, and the least on a link with a long queue.
+const FIRST_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Window {
@@ -54,6 +59,10 @@ impl Room {
 }
 
 impl Window {
+    pub fn new(limits: &Limits) -> Self {
+        Self { lost_bytes: (CHUNKS_MAX * limits.chunk_bytes).saturating_sub(FIRST_BYTES), ..Self::default() }
+    }
+
     /// The link is shared by so many `copies`, and so many chunks are `staging` at the receiver.
     pub fn room(&self, context: &Context, copies: u32, staging: u32) -> Room {
         let chunk_bytes = context.limits.chunk_bytes;
@@ -77,10 +86,16 @@ impl Window {
     pub fn note_received(&mut self, bytes: usize, now: Instant, timing: &Timing, limits: &Limits) {
         let Some(took) = self.sent_at.pop_front().map(|sent_at| now - sent_at) else { return };
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
-        self.lost_bytes = match took > quickest * 2 + timing.copy_slack() {
-            true => (self.lost_bytes + bytes).min((CHUNKS_MAX - CHUNKS_MIN) * limits.chunk_bytes),
-            false => self.lost_bytes.saturating_sub(bytes),
+        let (narrow, widest) = (CHUNKS_MIN * limits.chunk_bytes, CHUNKS_MAX * limits.chunk_bytes);
+        let size = widest - self.lost_bytes;
+        let size = if took > quickest + timing.copy_queue() {
+            size.saturating_sub(bytes / 2).max(FIRST_BYTES.min(narrow))
+        } else if took > quickest * 2 + timing.copy_slack() {
+            narrow.clamp(size.saturating_sub(bytes), size + bytes)
+        } else {
+            widest.min(size + bytes)
         };
+        self.lost_bytes = widest - size;
     }
 }
 

@@ -1,5 +1,9 @@
 //! A copy goes on from its last checkpoint when its receiver restarts.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessera_protocol::message::Piece;
 use tessera_protocol::report::Event;
 
 use super::bookmarks::{LISTS, copied, interrupted_once, is_installed, with_a_hole};
@@ -71,6 +75,34 @@ fn a_large_hole_is_mended_though_its_replica_keeps_restarting() {
 #[test]
 fn a_copy_of_an_idle_range_with_a_majority_outlasts_power_cuts_of_its_receiver() {
     ends_in_spite_of(dispensable(), |cluster| cluster.crash(3));
+}
+
+/// No floor covers the thousand attempts yet.
+#[test]
+fn large_bookmarks_are_set_less_often_and_the_copy_goes_on_from_them() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    (plan.limits.chunk_bytes, plan.timing.fence) = (4096, ms(5000));
+    let mut cluster = Script::with(plan);
+    (0..1000).for_each(|number| cluster.commit(1, &[&format!("k0.{}", number % LISTS)]));
+    let counts = Rc::new([Cell::new(0), Cell::new(0)]);
+    let counters = counts.clone();
+    cluster.hold_messages(move |_, message| {
+        if let Message::Range(_, ToRange::Piece { piece, .. }) = message {
+            counters[0].update(|chunks| chunks + u32::from(matches!(**piece, Piece::Rows(_, true))));
+            counters[1].update(|bookmarks| bookmarks + u32::from(matches!(**piece, Piece::Bookmark(_))));
+        }
+        false
+    });
+    cluster.lose_rows(3, 1);
+    for _ in 0..3 {
+        cluster.start(3);
+        counts.iter().for_each(|count| count.set(0));
+        cluster.run_until(|cluster| copied(cluster) > 40_000);
+        cluster.kill(3);
+    }
+    assert!((1..=counts[0].get() / 2).contains(&counts[1].get()), "{counts:?}");
+    cluster.start(3);
+    cluster.finish();
 }
 
 /// An open bug: the others forget each write without 3, and then cannot go on from its bookmark. See the README.

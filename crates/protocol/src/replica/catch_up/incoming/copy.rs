@@ -1,0 +1,134 @@
+//! One copy on its way in: what has come of it, and how it is asked for.
+
+use std::collections::BTreeMap;
+
+use tessera_model::{CopyHash, CopyId, Instant, Key, NodeId, Row, Span, Timestamp};
+
+use crate::context::{Context, Permit};
+use crate::disk::{BulkWork, Deletions, OwnRows, Spared};
+use crate::format::attempt::Effect;
+use crate::format::message::{CopyRequest, History, ToRange};
+use crate::replica::catch_up::bookmark::Bookmarks;
+use crate::replica::catch_up::source::Odometer;
+use crate::replica::catch_up::{Holdings, tallies};
+use crate::replica::group::Group;
+
+pub(super) struct IncomingCopy {
+    pub id: CopyId,
+    /// What the source knows it by. Each request to go on from a bookmark has a new one.
+    pub request: CopyId,
+    pub bookmarks: Option<Bookmarks>,
+    /// Set from a restart until this incarnation has asked to go on: how many others have.
+    pub earlier_tries: Option<u32>,
+    pub is_repair: bool,
+    pub source: NodeId,
+    /// `None` if it is of the whole range.
+    pub half: Option<Span>,
+    pub odometer: Odometer,
+    pub pulled_at: Instant,
+    /// The first pull since which no piece has come, or been asked for again.
+    pub idle_since: Option<Instant>,
+    /// Pieces that have come in order, and how many had at the last pull.
+    pub received: u64,
+    pub received_before: u64,
+    /// What has come of the next chunk.
+    pub chunk: Vec<u8>,
+    /// The chunks that this incarnation has given to the disk.
+    pub chunks: u64,
+    /// The chunks, tails and seals that the disk is busy with.
+    pub staging: u32,
+    pub remembered: Vec<Effect>,
+    pub named: BTreeMap<Key, Option<Row>>,
+    pub is_secondhand: bool,
+    /// What every chunk so far has left as it was.
+    pub spared: Spared,
+    /// Set once the copy is being sealed.
+    pub history: Option<History>,
+    /// Set once it is sealed. A half or a patch then waits for the rows that its source's surplus adds to.
+    pub seal: Option<(CopyHash, Instant)>,
+    pub _permit: Permit,
+}
+
+impl IncomingCopy {
+    pub fn new(
+        context: &Context,
+        group: &Group,
+        id: CopyId,
+        source: NodeId,
+        half: Option<Span>,
+        is_repair: bool,
+        permit: Permit,
+    ) -> Self {
+        let spared = Spared {
+            span: half.as_ref().unwrap_or(&group.range.span).clone(),
+            own: OwnRows::from_iter([(group.range.span.clone(), Timestamp::MAX)]),
+            deletions: Deletions::unknown(),
+        };
+        Self {
+            id,
+            request: id,
+            bookmarks: None,
+            earlier_tries: None,
+            is_repair,
+            source,
+            half,
+            odometer: Odometer::new(context.now()),
+            pulled_at: context.now(),
+            idle_since: None,
+            received: 0,
+            received_before: 0,
+            chunk: Vec::new(),
+            chunks: 0,
+            staging: 0,
+            remembered: Vec::new(),
+            named: BTreeMap::new(),
+            is_secondhand: false,
+            spared,
+            history: None,
+            seal: None,
+            _permit: permit,
+        }
+    }
+
+    pub fn ask(&self, context: &mut Context, ours: Holdings) {
+        // It applies nothing more until the copy ends.
+        let named = self.half.as_ref().map_or_else(Vec::new, |half| {
+            let effects = ours.records.effects_in_order(&context.journal, |_| true);
+            tallies::tallied_in(half, effects.iter().map(|effect| &effect.writes))
+        });
+        let request = CopyRequest {
+            copy: self.request,
+            span: self.half.as_ref().unwrap_or(&ours.group.range.span).clone(),
+            reached: ours.floors.reached().clone(),
+            applied: ours.applied(),
+            wants_bookmarks: self.bookmarks.is_some(),
+            from: self.bookmarks.as_ref().and_then(Bookmarks::last).cloned(),
+            named,
+        };
+        context.send(self.source, ours.group.address(ToRange::WantCopy(Box::new(request))));
+    }
+
+    /// Drops all that has come since the last bookmark, and asks for the rest.
+    pub fn resume(&mut self, context: &mut Context, ours: Holdings) {
+        self.bookmarks.iter_mut().for_each(Bookmarks::rewind);
+        (self.chunk, self.remembered, self.received, self.received_before) = Default::default();
+        self.request = CopyId(context.random.u64(..));
+        self.ask(context, ours);
+    }
+
+    pub fn may_be_resumed(&self, context: &Context, ours: Holdings) -> bool {
+        let both = self.bookmarks.as_ref().zip(ours.floors.report_of(self.source));
+        both.is_some_and(|(bookmarks, source)| bookmarks.are_worth_a_wait(context, ours, &source.forgotten))
+    }
+
+    pub fn stage(&mut self, context: &mut Context, work: Vec<BulkWork>) {
+        self.staging += work.len() as u32;
+        for work in work {
+            self.chunks += u64::from(matches!(work, BulkWork::StageChunk(..)));
+            if matches!(work, BulkWork::StageChunk(..) | BulkWork::Seal(_)) && !self.spared.own.is_empty() {
+                context.output.bulk.push(BulkWork::Spare(self.id, Box::new(self.spared.clone())));
+            }
+            context.output.bulk.push(work);
+        }
+    }
+}

@@ -15,9 +15,25 @@ attempts that are remembered.
 
 ## Fix
 
-**This is open,** and no fix has been tried. The change stays, since without it two of the storms of damage leave a
-range stuck for good.
+Nearly all of that list was redundant. A bookmark also has the floors that its source has reached, and those rise although
+the range forgets nothing. Both readers of the list already took an attempt under the floors as applied. So a bookmark, and
+a request for a copy, now list only what their floors do not cover. No form changed, and it works before `finalize`.
+
+That left the last second's attempts in each bookmark, and the copy took 41 s, where `9552655c` took 36 s on the same three
+cores. Beside three other scripts it took 45 s, and commits stopped for six. So a bookmark of over 8 KiB is now followed by
+chunks that get none, up to seven.
+
+## Cost
+
+The receiver holds up to eight chunks and their tail in memory until a bookmark comes, where it held one.
+
+## What is left
+
+A range that depends on its receiver still forgets nothing until the copy ends. If that takes long enough, memory fills and
+writes are refused, as in `9552655c` at 60 Mbit/s. No fix was tried.
+`a_range_takes_writes_for_as_long_as_the_copy_that_it_depends_on_lasts` is expected to fail.
 
 ## Test
 
-The script, which is an expected failure.
+The script, `a_bookmark_does_not_grow_with_all_that_its_source_remembers`, and
+`large_bookmarks_are_set_less_often_and_the_copy_goes_on_from_them`.

@@ -86,3 +86,5 @@ Seed 14 was traced. After a restart of the receiver, its next copy had no bookma
 
 So the third variant is now in use: a receiver that its range depends on asks for bookmarks at once (`a_copy_on_which_its_range_depends_does_not_begin_anew`). Its cost is the one named above, and is still not measured. It may slow the copy of a busy range beside a dead replica.
 Both seeds pass with it, which may again be because their storms take another course. **The bug is still not cured.**
+
+[Checkpoints](bug-a-copy-never-ends-while-its-receiver-keeps-restarting.md) have since cured it for a range that depends on the receiver.

@@ -8,4 +8,4 @@
 
 **The false slice stays unproved,** since neither its seed nor its build was kept. There are two candidates. One is this mistake. The other is seed 4102802806 of `9552655c`, with `--with wrong-row,move,resize --lanes`, which was now traced. A learner's move was turned back and begun again, its second copy came from a source that lagged, and its change log so had a quiet add twice. That was a wrong archive. The slicer has since learnt to count such a write once, which `changelog/tests/damage/breaks.rs` tests.
 
-The storms of `versions.rs` ran on 2,400 new seeds before this fix, all with an archive and half with quiet adds, and none failed.
+The storms of `versions.rs` ran on 3,200 new seeds before this fix, all with an archive and half with quiet adds, and none failed.

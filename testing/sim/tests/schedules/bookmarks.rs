@@ -115,6 +115,25 @@ fn a_bookmark_does_not_grow_with_all_that_its_source_remembers() {
     cluster.finish();
 }
 
+/// An open bug: without the floors of 3, the range forgets nothing. See the README.
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn a_range_takes_writes_for_as_long_as_the_copy_that_it_depends_on_lasts() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.limits.record_bytes = 64 << 10;
+    let mut cluster = Script::with(plan);
+    cluster.commit(2, &["k0"]);
+    cluster.lose_rows(3, 1);
+    [1, 2].into_iter().for_each(|source| cluster.hang_chunks(source, ms(60_000)));
+    cluster.start(3);
+    cluster.run_for(ms(1000));
+    cluster.destroy(1);
+    for number in 0..1000 {
+        cluster.commit(2, &[&format!("k0.{}", number % LISTS)]);
+        cluster.run_for(ms(50));
+    }
+}
+
 /// No replay writes them again.
 pub fn with_lists_on_disk() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);

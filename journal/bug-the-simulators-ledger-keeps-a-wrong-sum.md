@@ -6,6 +6,6 @@
 
 **Fix.** Each new write has the quiet adds that follow it summed again. `the_ledger_has_the_same_sums_in_whatever_order_it_hears_of_writes` shows it.
 
-**The false slice stays unproved,** since neither its seed nor its build was kept. There are two candidates. One is this mistake. The other is seed 4102802806 of `9552655c`, with `--with wrong-row,move,resize --lanes`, which was now traced. A learner's move was turned back and begun again, its second copy came from a source that lagged, and its change log so had a quiet add twice. That was a wrong archive. The slicer has since learnt to count such a write once, which `changelog/tests/damage/breaks.rs` tests.
+**Whether the archive was wrong.** The storms of `versions.rs` ran on 3,200 new seeds at `540e550b`, all with an archive and half with quiet adds. One ended in a false slice: seed 7000262, with `--archive --versions previous --tallies`. Its trace shows just this order. A tail brought an add of -11 two milliseconds before any store had the write under it. The slice and all three replicas had the right sum, and the ledger the wrong one. The failure on the branch cannot be replayed, since its seed was not kept.
 
-The storms of `versions.rs` ran on 3,200 new seeds before this fix, all with an archive and half with quiet adds, and none failed.
+An older false slice was traced too: seed 4102802806 of `9552655c`, with `--with wrong-row,move,resize --lanes`. That one was real. A learner gave its range up and got it back from a source that lagged, so its change log had a quiet add twice. The slicer has since learnt to count such a write once, as `adds_get_their_serial_sums_when_their_range_leaves_and_comes_back` shows.

@@ -1,6 +1,6 @@
 # Several kinds of large request together take over a gigabyte
 
-**This is fixed for requests that bring a range over 1 KiB, and a flood of others is bounded, but can still take over a gigabyte under a long fence.**
+**The floods that were tried now stay within the memory that a node is told of.**
 
 **How it shows.** Callers keep appending to values of 1 MB, putting such values and scanning over them
 (`testing/reproductions/crashes/several-kinds-of-large-requests-take-over-a-gigabyte.py`). A flood of puts of 4,000 bytes did as much.
@@ -58,9 +58,9 @@ On nodes that were told of 1 GiB, with one down and `--fence 30s`, a flood of pu
 Twenty floods of other shapes, with all nodes up, peaked at 92 to 546 MiB. `a_flood_of_small_shares_stays_within_a_few_times_the_account` was expected to fail and now passes, and its mutant is `bulk-small`.
 With one node down and the default fence, 30,800 transfers a second held 132 MiB of records. So a node would begin to refuse transfers in an outage at roughly 75,000 a second, or 15,000 if it has 1 GiB. Those figures are extrapolated.
 
-**What is still open.** A tiny put counts as about 210 bytes, and a node grows by about seven times as much for each that it remembers. Where the rest lies was not found.
-So with ample memory, one node down and `--fence 30s`, a flood of puts of 50 bytes took 2.4 GiB before the account refused it.
-Nor is the sum proved for large requests: each range may keep four bodies, or twelve on a full node, whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
+With ample memory, one node down and `--fence 30s`, a flood of puts of 50 bytes still took 2.4 GiB. That was mostly the cache of rows, but a longer flood showed [a further bug](bug-refusals-fill-memory.md).
+
+**What is still open.** The sum is not proved for large requests: each range may keep four bodies, or twelve on a full node, whatever the account says, which adds up if large requests reach many ranges. Fetched bodies, computed writes, unread answers and the caches are not refused by it either.
 
 **Tests.** `large_blocks_go_back_to_the_kernel…` in `tessera`, `small_rows_bring_on_a_drain_sooner…` in `store`, and `scanned_rows_count_as_loaded_ones_do` in `node`. In `schedules/weight.rs`, `large_shares_go_by_the_sum…`,
 `a_range_without_a_majority_keeps_no_large_share…` and `large_requests_have_a_smaller_room…`, with the mutants `bulk-votes`, `bulk-reserve` and `bulk-requests`. No test shows that an effect is allocated at its size, or that unwritten blocks are counted.

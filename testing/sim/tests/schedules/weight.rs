@@ -305,6 +305,23 @@ fn a_burst_of_appends_is_refused_beyond_what_can_soon_be_written_and_only_if_the
 }
 
 #[test]
+fn the_records_of_refusals_are_soon_forgotten_however_long_the_fence_is() {
+    let mut plan = unbundled(tight());
+    (plan.limits.bulk_bytes, plan.timing.fence) = (LIST_BYTES, ms(30_000));
+    let mut cluster = Script::with(plan);
+    cluster.kill(3);
+    let mut most = 0;
+    let submit = |number| {
+        cluster.run_for(ms(2));
+        most = most.max(replica(&cluster, 1).unwrap().records);
+        cluster.append(1, &[&list(number)])
+    };
+    let calls: Vec<_> = (0..8000).map(submit).collect();
+    let refused = calls.into_iter().filter(|&call| cluster.await_reply(call).is_err()).count();
+    assert!(refused > 6000 && most < 2500, "{refused} were refused, and up to {most} remembered");
+}
+
+#[test]
 fn a_written_value_is_not_dropped_when_the_store_has_only_the_one_before() {
     const LISTS: usize = 30;
     let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };

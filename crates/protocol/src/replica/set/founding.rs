@@ -30,6 +30,7 @@ impl Replicas {
                 Some(replica) => {
                     context.write(Fact::Sealed(copy.id, copy.hash));
                     replica.executor.install(context, range.id, copy.id, copy.span.clone());
+                    replica.adopt_resolved(context, [(copy.span.clone(), copy.cut.at)]);
                     position = replica.last_edit();
                 }
                 None => context.output.bulk.push(BulkWork::Discard(copy.id)),

@@ -40,6 +40,7 @@ pub(super) struct IncomingCopy {
     pub remembered: Vec<Effect>,
     pub named: BTreeMap<Key, Option<Row>>,
     pub is_secondhand: bool,
+    pub resolved: OwnRows,
     /// What every chunk so far has left as it was.
     pub spared: Spared,
     /// Set once the copy is being sealed.
@@ -83,6 +84,7 @@ impl IncomingCopy {
             remembered: Vec::new(),
             named: BTreeMap::new(),
             is_secondhand: false,
+            resolved: OwnRows::default(),
             spared,
             history: None,
             seal: None,

@@ -25,18 +25,21 @@ The answer is the rules W5 to W10 in [the protocol](../docs/protocol.md#witnesse
 
 ## Figures
 
-The storms are those of `tessera-sim run --harsh-wrong-rows --without late-fences`. The second column is from before the last few fixes.
+The storms are those of `tessera-sim run --harsh-wrong-rows --without late-fences`. The second column has seeds 7,100,000 and on, which no fix was made for, from before the fixes of the second independent test.
 
-| seeds, by their first failure | version 8, of 3,000 | witnesses, of 1,000 |
+| seeds, by their first failure | version 8, of 3,000 | witnesses, of 4,500 |
 |---|--:|--:|
-| Money is made or lost. | 350 | 3 |
-| A read is wrong. | 667 | 0 |
+| Money is made or lost. | 350 | 0 |
+| A read is wrong. | 667 | 1 |
 | An outcome is wrong. | 30 | 0 |
-| A range stays stuck. | 5 | 1 |
-| An operator had to choose, which is no failure. | 253 | 184 |
+| A range stays stuck. | 5 | 2 |
+| The archive has a gap. | not counted | 1 |
+| It fails, but has met the first proof. | not checked | 3 |
+| It fails, but has met the second. | not checked | 5 |
+| An operator had to choose, which is no failure. | 253 | 660 |
 
-Each of those four also lost a sound replica's disk or rows. In one, a copy took a hidden row for deleted. In two, the operator was left to keep a wrong replica, and in the stuck one the right replica was behind, and could not be kept.
-Two more failed in a monitor that did not know that a replica with a hole may testify. Without lost disks and blocks, all of 200 pass.
+`right_copies.rs` checks the proofs, and excuses nothing unless a fault has destroyed a right copy. Its first use showed that three seeds which looked like the proofs were [a bug](bug-a-dispute-that-shows-nobody-right-is-let-go.md).
+In the stuck seeds, 7101284 and 7103432, the only right replica has a hole, and refuses to be kept. The gap, in 7104064, is not traced. The wrong read is in 7101411.
 
 At cluster version 8, 150 seeds had the same digest as without the witnesses. Four later fixes hold at that version too: those for passive replicas, for unread rows, and two for outvoted rows.
 
@@ -55,6 +58,7 @@ The cost in throughput, for transfers, reads, scans and moves, has not been meas
 
 | what | test |
 |---|---|
+| [One credit before a stop](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) lets two copies overwrite both right balances. | the script of that name |
 | The sums of quiet adds that pass one another have no check, and a slice is made by one replica. A wrong balance that never rests is archived until the hottest keys are compared. A second replica's hash of each slice would close that. | `the_sums_of_a_wrong_balance_that_never_rests_reach_no_slice` |
 | A lost row among keys that were deleted during a straggler's absence is [taken for deleted](bug-a-copy-takes-a-lost-row-for-deleted.md). | `a_copy_leaves_a_lost_row_among_many_that_were_deleted` |
 | A replica that is behind cannot be kept, although it may have the only right row. It lacks confirmed writes, so it would have to take a copy first and outvote its source afterwards. The alarm shows its value, for the operator to write. | `a_replica_that_is_behind_can_be_kept` |

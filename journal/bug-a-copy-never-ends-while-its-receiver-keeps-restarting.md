@@ -50,4 +50,8 @@ The range serves meanwhile. A cure would have the source keep the tail that it h
 
 `a_copy_ends_though_its_receiver_keeps_restarting` was an expected failure, and passes with its body unchanged. So does
 `a-copy-never-ends-while-its-receiver-keeps-restarting.py`, on real processes. `schedules/copy_checkpoints.rs` has the
-variations, and the store's `contract/checkpoints.rs` has the files. Power cuts were played in the simulator only.
+variations, and the store's `contract/checkpoints.rs` has the files. Power cuts were played in the simulator only, and no
+script covers the refusals to restore a copy in a quarantine, a halt or after an outvoting.
+
+The two storms that used to stick, `Prey::SpareRows` and `Prey::Gaps`, each ran 1,250 new seeds from 8800000 on, and none
+stuck. That alone proves little, since about one in a few thousand did before.

@@ -21,7 +21,8 @@ a request for a copy, now list only what their floors do not cover. No form chan
 
 That left the last second's attempts in each bookmark, and the copy took 41 s, where `9552655c` took 36 s on the same three
 cores. Beside three other scripts it took 45 s, and commits stopped for six. So a bookmark of over 8 KiB is now followed by
-chunks that get none, up to seven.
+chunks that get none, up to seven. That sends fewer bytes, but the script showed no gain: 41 s again, with no second without
+a commit. Each figure is of one run, and the script looks only every four seconds. The rest of the difference is untraced.
 
 ## Cost
 

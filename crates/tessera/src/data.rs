@@ -31,7 +31,8 @@ Steps:
   get KEY          put KEY VALUE      add KEY NUMBER      scan START END LIMIT
   delete KEY       append KEY VALUE   quiet-add KEY NUMBER
 
-Guards are tested on the state before the operations. A space in a key is written \\x20.
+Guards are tested on the state before the operations.
+A space in a key, or at either end of a value, is written \\x20. Other white space in a key needs its bytes' escapes too.
 `add` prints the new value. `quiet-add` does not, and so need not wait for other quiet adds to a busy key.
 The guard `before` holds if the timestamp of the transaction is earlier than so many milliseconds after 1970.
 With --json, a committed write also shows its version.

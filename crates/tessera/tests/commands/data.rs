@@ -58,6 +58,17 @@ fn only_a_plain_add_prints_its_sum() {
 }
 
 #[test]
+fn a_wide_space_neither_ends_a_key_nor_is_dropped_from_a_value() {
+    let dev = Dev::start("--nodes 3");
+    let run = |words: [&str; 2]| dev.spawn(words).wait();
+    run(["txn", "put a \u{a0}900\u{3000}"]).succeeds();
+    run(["txn", "put a\u{3000}b 50"]).fails(2, r"\xe3\x80\x80");
+    run(["txn", r"put a\xe3\x80\x80b 50"]).succeeds();
+    assert_eq!(dev.json("get a")["value"], "\u{a0}900\u{3000}");
+    assert_eq!(run(["get", "a\u{3000}b"]).succeeds(), "50");
+}
+
+#[test]
 fn without_a_cluster_a_command_says_what_to_do() {
     tessera("status --addr 127.0.0.1:1").fails(3, "tessera dev");
     tessera("get a --addr 127.0.0.1:1").fails(3, "127.0.0.1:1");

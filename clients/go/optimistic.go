@@ -47,15 +47,17 @@ func (r *Reads) premised(decided *Transaction, id *RequestID) *Transaction {
 	return &try
 }
 
-// confirm fails with a [NotAppliedError] if what was read may never have held together.
+// confirm fails with a [NotAppliedError] if what was read may never have held together,
+// and with a [RejectedError] if that cannot be tested.
 func (r *Reads) confirm(ctx context.Context) error {
-	if len(r.seen) > 1 {
-		// With more premises than fit in a request, no try could commit either.
-		if _, err := r.client.Transact(ctx, r.premises); isUndecided(err) {
-			return err
-		}
+	if len(r.seen) < 2 {
+		return nil
 	}
-	return nil
+	receipt, err := r.client.Transact(ctx, r.premises)
+	if err == nil && !receipt.Committed() {
+		return invalid("the function has read more than one transaction may")
+	}
+	return err
 }
 
 // ReadThenWrite runs decide, and commits the transaction that it returns if no key that it read has
@@ -137,11 +139,15 @@ func (t *tries) try(ctx context.Context, decide Decide) (receipt Receipt, err er
 
 // insteadOfFailing returns neither a replay nor an error if a try's failure stands.
 func (t *tries) insteadOfFailing(ctx context.Context, reads *Reads) (Receipt, error) {
-	if err := reads.confirm(ctx); err != nil {
-		return Receipt{}, err
+	unconfirmed := reads.confirm(ctx)
+	if isUndecided(unconfirmed) {
+		return Receipt{}, unconfirmed
 	}
 	// It may have failed because an earlier try has been applied and has, say, emptied the account.
-	return t.settle(ctx)
+	if earlier, err := t.settle(ctx); err != nil || earlier.Replayed {
+		return earlier, err
+	}
+	return Receipt{}, unconfirmed
 }
 
 func (t *tries) commit(ctx context.Context, decided *Transaction, reads *Reads) (Receipt, error) {

@@ -25,7 +25,12 @@ async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
     let own_error = |message: &str| Error::Rejected { code: Code::Unknown, message: message.into() };
     let decide = |reads: Reads| async move {
         let read = async |key| reads.get(key).await.map(Option::unwrap_or_default);
-        match verb {
+        if verb.starts_with("browse-") {
+            for number in 0..String::from_utf8_lossy(&read(counter).await?).parse().unwrap_or(0) {
+                reads.get(format!("{counter}{number}")).await?;
+            }
+        }
+        match verb.trim_start_matches("browse-") {
             "read-then-pay" => Ok(transfer().put(counter, [&read(counter).await?[..], b"x"].concat())),
             "open-or-look" if read(counter).await?.is_empty() => {
                 Ok(Transaction::new().get(payer).put(counter, "x"))

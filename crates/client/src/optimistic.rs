@@ -44,16 +44,15 @@ impl Reads {
         })
     }
 
-    /// Fails if what was read may never have held together.
+    /// Fails if what was read may never have held together, and is rejected if that cannot be tested.
     async fn confirm(&self) -> Result<(), Error> {
         if self.seen.lock().len() < 2 {
             return Ok(());
         }
-        match self.client.transact(self.premised(Transaction::new())).await {
-            // With more premises than fit in a request, no try could commit either.
-            Ok(_) | Err(Error::Rejected { .. }) => Ok(()),
-            Err(error) => Err(error),
+        if !self.client.transact(self.premised(Transaction::new())).await?.is_committed() {
+            return Err(Error::invalid("the function has read more than one transaction may"));
         }
+        Ok(())
     }
 }
 
@@ -158,9 +157,12 @@ impl<'a> Tries<'a> {
     }
 
     async fn instead_of_failing(&self, reads: &Reads) -> Result<Option<Receipt>, Error> {
-        reads.confirm().await?;
         // It may have failed because an earlier try has been applied and has, say, emptied the account.
-        self.settle().await
+        match reads.confirm().await {
+            Ok(()) => self.settle().await,
+            Err(rejection @ Error::Rejected { .. }) => self.settle().await?.ok_or(rejection).map(Some),
+            Err(undecided) => Err(undecided),
+        }
     }
 
     async fn commit(&mut self, mut transaction: Transaction) -> Result<Receipt, Error> {

@@ -14,6 +14,9 @@ async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: s
     transfer = begin(payer, payee, uuid)
 
     async def decide(reads: AsyncReads) -> Transaction:
+        if verb.startswith("browse-"):
+            for number in range(int(await reads.get(counter) or 0)):
+                await reads.get(f"{counter}{number}")
         if verb == "read-then-pay":
             return transfer.put(counter, (await reads.get(counter) or b"") + b"x")
         if verb == "open-or-look":

@@ -16,6 +16,7 @@ These take the same words:
     pay-unread      pay through read-then-write, with a function that reads nothing
     pay-if-equal    the function reads PAYER and then PAYEE, and fails with an error of its own if they differ
     pay-or-crash    the same, but it panics or fails an assertion
+    browse-VERB     one of these two, but the function first reads a number N from COUNTER, and N keys: COUNTER0, COUNTER1, ...
     open-or-look    the function reads COUNTER, and returns a get of PAYER, and a put of "x" if COUNTER is absent;
                     the answer is `rejected` if the receipt lacks PAYER
     look-if-open    the function reads PAYEE, and returns a get of PAYER with a guard that COUNTER exists; the answer is as above

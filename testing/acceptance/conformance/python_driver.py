@@ -38,7 +38,7 @@ def payment(verb: str, transfer: Transaction, counter: str) -> Transaction:
 
 
 def compare(verb: str, one: bytes | None, other: bytes | None) -> None:
-    assert one == other or verb == "pay-if-equal"
+    assert one == other or verb.endswith("pay-if-equal")
     if one != other:
         raise ValueError("they differ")
 
@@ -57,6 +57,9 @@ def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: s
     id = (transfer := begin(payer, payee, uuid)).id
 
     def decide(reads: Reads) -> Transaction:
+        if verb.startswith("browse-"):
+            for number in range(int(reads.get(counter) or 0)):
+                reads.get(f"{counter}{number}")
         if verb == "read-then-pay":
             return transfer.put(counter, (reads.get(counter) or b"") + b"x")
         if verb == "open-or-look":

@@ -37,9 +37,10 @@ class Scene:
         self.relay.rules[self._prefix.encode()] = rule
 
     def ask(self, verb: str, is_saved: bool = True) -> str:
-        return self._driver.ask(verb, self.payer, self.payee, self.counter, self._uuid if is_saved else "-")[
-            0
-        ]
+        return self.answer(verb, is_saved)[0]
+
+    def answer(self, verb: str, is_saved: bool = True) -> list[str]:
+        return self._driver.ask(verb, self.payer, self.payee, self.counter, self._uuid if is_saved else "-")
 
     def marks(self) -> bytes:
         return entry.value if (entry := self.direct.get(self.counter)) else b""
@@ -137,6 +138,43 @@ def test_a_function_that_fails_on_reads_of_two_moments_runs_again(
 def test_a_function_that_fails_on_reads_of_one_moment_cancels_its_id(scene: Scene) -> None:
     scene.direct.put(scene.payee, "6")
     assert [scene.ask("pay-if-equal"), scene.ask("pay")] == ["rejected", "cancelled"]
+
+
+def lay_out_documents(scene: Scene, count: int, size: int) -> None:
+    """What the `browse` verbs read. Those without a size stay absent."""
+    scene.direct.put(scene.counter, str(count))
+    for number in range(count if size else 0):
+        scene.direct.put(f"{scene.counter}{number}", bytes(size))
+
+
+@pytest.mark.parametrize(
+    ("verb", "count", "size"),
+    [("pay-if-equal", 1000, 0), ("pay-if-equal", 5, 900_000), ("pay-or-crash", 5, 900_000)],
+)
+def test_a_failure_on_more_reads_than_can_be_confirmed_is_not_passed_on(
+    scene: Scene, verb: str, count: int, size: int
+) -> None:
+    lay_out_documents(scene, count, size)
+    interest = Transaction(RequestId.new(scene.payer)).add(scene.payer, 1).add(scene.payee, 1)
+
+    @scene.rule
+    def both_change_between_the_reads(_: str, request: pb.TransactRequest) -> pb.TransactResponse:
+        if reads(request, scene.payee):
+            scene.direct.transact(interest)
+        return scene.relay.pass_on(request)
+
+    ending, *cause = scene.answer(f"browse-{verb}")
+    assert ending == "rejected" and "they differ" not in " ".join(cause)
+    assert scene.direct.transact(interest).replayed
+    assert scene.ask("pay") == "cancelled"
+    scene.direct.put(scene.payee, "7")
+    assert "they differ" in " ".join(scene.answer("pay-if-equal", is_saved=False))
+
+
+def test_a_repeated_call_is_a_replay_though_it_reads_too_much(scene: Scene) -> None:
+    assert scene.ask("pay-if-equal") == "committed"
+    lay_out_documents(scene, 5, 900_000)
+    assert scene.ask("browse-pay-if-equal") == "committed"
 
 
 @pytest.mark.parametrize("verb", ["pay-if-equal", "pay-or-crash", "open-or-look"])

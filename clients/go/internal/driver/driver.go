@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -36,6 +37,13 @@ func run(client *tessera.Client, verb, payer, payee, counter, saved string) (tes
 			entry, failure := reads.Get(ctx, key)
 			err = cmp.Or(err, failure)
 			return string(cmp.Or(entry, &tessera.Entry{}).Value)
+		}
+		verb, browses := strings.CutPrefix(verb, "browse-")
+		if browses {
+			count, _ := strconv.Atoi(read(counter))
+			for number := range count {
+				read(counter + strconv.Itoa(number))
+			}
 		}
 		switch decided = payment; verb {
 		case "read-then-pay":

@@ -55,11 +55,9 @@ class AsyncReads:
         return Transaction(id, (*decided.guards, *premises), decided.operations)
 
     async def _confirm(self) -> None:
-        """Raises `Stale` if what was read may never have held together."""
-        if len(self._seen) > 1:
-            # With more premises than fit in a request, no try could commit either.
-            with contextlib.suppress(Rejected):
-                await self._read(self._premised(Transaction()))
+        """Raises `Stale` if what was read may never have held together, and `Rejected` if that cannot be tested."""
+        if len(self._seen) > 1 and not (await self._read(self._premised(Transaction()))).committed:
+            raise Rejected("INVALID_ARGUMENT", "the function has read more than one transaction may")
 
 
 class Tries:
@@ -107,7 +105,10 @@ class Tries:
             raise undecided from error
 
     async def _instead_of(self, failure: Exception, reads: AsyncReads) -> Receipt:
-        await reads._confirm()
+        try:
+            await reads._confirm()
+        except Rejected as rejection:
+            failure = rejection
         # It may have failed because an earlier try has been applied and has, say, emptied the account.
         if (earlier := await self._settle()) is None:
             raise failure

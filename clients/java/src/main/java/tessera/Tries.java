@@ -66,7 +66,11 @@ final class Tries {
           || e instanceof UnknownOutcomeException unknown && unknown.id().equals(id)) {
         throw e;
       }
-      confirm(reads);
+      try {
+        confirm(reads);
+      } catch (RejectedException rejection) {
+        return settle().orElseThrow(() -> rejection);
+      }
       // It may have failed because an earlier try has been applied and has emptied the account.
       Optional<Receipt> earlier = settle();
       if (earlier.isEmpty()) {
@@ -114,14 +118,10 @@ final class Tries {
     return bounded().send(transaction.sealAs(null, false, reads.versions()));
   }
 
-  /** Throws if what was read may never have held together. */
+  /** Throws if what was read may never have held together, or if that cannot be tested. */
   private void confirm(Reads reads) {
-    try {
-      if (reads.versions().size() > 1) {
-        read(new Transaction(), reads);
-      }
-    } catch (RejectedException expected) {
-      // With more premises than fit in a request, no try could commit either.
+    if (reads.versions().size() > 1 && !read(new Transaction(), reads).isCommitted()) {
+      throw RejectedException.invalid("the function has read more than one transaction may");
     }
   }
 

@@ -79,6 +79,10 @@ record Driver(Client client) {
     Function<Reads, Transaction> decide =
         reads -> {
           Function<String, String> read = key -> reads.get(key).map(Entry::asText).orElse("");
+          int browsed = verb.startsWith("browse-") ? Integer.parseInt(read.apply(counter)) : 0;
+          for (int number = 0; number < browsed; number++) {
+            read.apply(counter + number);
+          }
           if (verb.equals("read-then-pay")) {
             return transfer.apply(new Transaction()).put(counter, read.apply(counter) + "x");
           } else if (verb.equals("open-or-look")) {
@@ -89,7 +93,7 @@ record Driver(Client client) {
             return new Transaction().ifExists(counter).get(payer);
           } else if (verb.equals("pay-unread") || read.apply(payer).equals(read.apply(payee))) {
             return transfer.apply(new Transaction()).append(counter, "x");
-          } else if (verb.equals("pay-or-crash")) {
+          } else if (verb.endsWith("pay-or-crash")) {
             throw new AssertionError("they differ");
           }
           throw new IllegalStateException("they differ");

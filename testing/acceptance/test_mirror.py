@@ -131,3 +131,23 @@ def test_a_table_with_a_primary_key_is_converted(
     client.put(long := b"b" + random.randbytes(4095), "1")
     follow_until_now(database, archived, stack)
     assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [(b"a",), (long,)]
+
+
+def test_what_a_failed_export_leaves_is_not_loaded(
+    three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archived, rows = Archived(three, stack), tmp_path / "rows"
+    for name, value in stack.enter_context(postgres(archived.spare_port)).items():
+        monkeypatch.setenv(name, value)
+    database = stack.enter_context(psycopg.connect(autocommit=True))
+    client.put("a", "1")
+    rows.write_text(whole := archived.export(at := archived.now()))
+    run(*MIRROR, "load", rows, f"--at={at}")
+    for left in whole.rstrip().removesuffix("}"), "":
+        rows.write_text(left)
+        assert subprocess.run([*MIRROR, "load", str(rows), f"--at={at + 1}"]).returncode == 1
+        assert database.execute("SELECT key, resolved FROM tessera_rows, tessera_parts").fetchall() == [
+            (b"a", at)
+        ]
+    run(*MIRROR, "load", rows, f"--at={at}", "--allow-empty")
+    assert database.execute("SELECT key FROM tessera_rows").fetchall() == []

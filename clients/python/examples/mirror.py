@@ -62,7 +62,7 @@ def unescape(text: str) -> bytes:
     return re.sub(rb"\\(\\|x([0-9a-fA-F]{2}))?", byte, os.fsencode(text))
 
 
-def load(database: Connection, export: Path, at: int, parts: int) -> None:
+def load(database: Connection, export: Path, at: int, parts: int, allow_empty: bool = False) -> None:
     with database.transaction(), export.open() as lines:
         database.execute(SCHEMA)
         database.execute("DELETE FROM tessera_parts; DELETE FROM tessera_versions")
@@ -71,6 +71,8 @@ def load(database: Connection, export: Path, at: int, parts: int) -> None:
                 copy.write_row(
                     (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"]))
                 )
+        if not allow_empty and not database.execute("SELECT 1 FROM tessera_versions LIMIT 1").rowcount:
+            sys.exit(f"{export} has no rows, as after a failed export; if it succeeded, give --allow-empty")
         for part in range(parts):
             database.execute("INSERT INTO tessera_parts VALUES (%s, %s, %s)", (part, parts, at))
 
@@ -112,6 +114,9 @@ def main() -> None:
     loading.add_argument("export", type=Path)
     loading.add_argument("--at", type=int, required=True, help="the export's time, in nanoseconds")
     loading.add_argument("--parts", type=int, default=1, help="how many followers will share the work")
+    loading.add_argument(
+        "--allow-empty", action="store_true", help="the export succeeded, even if it has no rows"
+    )
     following.add_argument("--part", type=int, default=0)
     following.add_argument(
         "--prefix", action="append", type=unescape, default=[], help="as the export had it"
@@ -119,7 +124,7 @@ def main() -> None:
     options = parser.parse_args()
     with connect(autocommit=True, client_encoding="utf8") as database:
         if options.command == "load":
-            return load(database, options.export, options.at, options.parts)
+            return load(database, options.export, options.at, options.parts, options.allow_empty)
         with database.transaction():
             # Tables that still have a primary key are converted by the first follower.
             database.execute("LOCK tessera_parts IN EXCLUSIVE MODE")

@@ -11,7 +11,8 @@ The rule that no needed disk is given up listed the changes that it applied to, 
 
 ## Fix
 
-From version 8 on, the former members keep their right and their address. Since both can now run at once, the new member
+From version 9 on ([at first from 8](bug-a-rollback-makes-two-disks-swap-a-name.md)),
+the former members keep their right and their address. Since both can now run at once, the new member
 does not count as their replacement. A node that has set its disk aside at the old address waits there, and `status` and
 `node trust` look for it at both addresses.
 

@@ -49,8 +49,8 @@ impl Draft {
             let right = if former.profile.peer_address == profile.peer_address {
                 Some(renewed)
             } else {
-                // The two can now run at once, which no member of version 7 allows for.
-                (self.map.version() >= ClusterVersion::V8)
+                // The two can now run at once, which no release before version 9 allows for.
+                (self.map.version() >= ClusterVersion::V9)
                     .then_some(RejoinRight { replacement: None, ..renewed })
             };
             self.lose(&former, right);

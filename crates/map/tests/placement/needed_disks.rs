@@ -43,6 +43,18 @@ fn at_version_7_that_join_waits_while_the_disk_is_needed() {
     assert!(matches!(beside_a_dead_disk(&cluster.map, &change), Err(Refusal::Needed(..))));
 }
 
+/// The release of version 8 lets two disks of one node take its name from each other, if both have a right to it.
+#[test]
+fn at_version_8_that_join_waits_too_and_then_ends_the_right() {
+    let mut cluster = Cluster::found(3, 3, 1, 3);
+    cluster.map = cluster.map.beginning_at(ClusterVersion::V8);
+    cluster.make(Change::Condemn(LOST));
+    let change = join(&cluster.map, "n3", "elsewhere:1");
+    assert!(matches!(beside_a_dead_disk(&cluster.map, &change), Err(Refusal::Needed(..))));
+    cluster.make(change);
+    assert_eq!(cluster.map.rejoin_right(LOST), None);
+}
+
 #[test]
 fn a_node_is_not_removed_while_a_range_needs_its_earlier_disk() {
     for has_rejoined in [false, true] {

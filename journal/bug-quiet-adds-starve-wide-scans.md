@@ -48,3 +48,5 @@ and a confirmation still goes by the fence alone. The list of scans is only in m
 
 A scan is listed before admission has judged it, and leaves the list only when it is confirmed or overdue. So one that was refused can still keep later reads from being fenced for up to 5 s, whenever the replica has no record that shows it as invalid.
 That costs time only, and was not played.
+
+The fix also had a gap: [a holder that had not voted for the scan did not list it](bug-wide-scans-withdrawn-without-a-vote.md).

@@ -48,7 +48,7 @@ In the script below, no read of 100 was answered before, 3 with one line only, a
 ## What failed
 
 The thirteenth try seemed to be withdrawn by [a later read's fence](bug-quiet-adds-starve-wide-scans.md). I guessed that holders without a vote raise it, since they list no wide scans, and had every holder list them.
-But a script for that passed without the change too, and real tries still ended so, six in one run. The change was dropped, and the cause is not known.
+But a script for that passed without the change too, and real tries still ended so, six in one run. The change was dropped. [The guess later proved right](bug-wide-scans-withdrawn-without-a-vote.md), and why this try failed is not known.
 
 **Still open.** A try still has only a chance, so the time of a trial has a long tail on a starved host.
 

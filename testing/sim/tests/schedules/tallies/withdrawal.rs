@@ -287,3 +287,14 @@ fn a_scan_over_several_ranges_gets_its_turn_behind_an_add_that_was_passed() {
 fn a_scan_over_several_ranges_is_not_ended_by_the_fence_of_a_later_read() {
     a_wide_scan_is_answered(|_| {}, |cluster| _ = cluster.get(9, &["k0"]));
 }
+
+/// 3 is never asked for its vote, and fetches the scan's body from the others.
+#[test]
+fn a_scan_over_several_ranges_is_not_withdrawn_by_a_holder_that_has_not_voted_for_it() {
+    let leave_out = |cluster: &mut Script| {
+        cluster.discard_messages(|parcel, message| {
+            parcel.from.0 == 4 && parcel.to.0 == 3 && pre_accept(message)
+        });
+    };
+    a_wide_scan_is_answered(leave_out, |_| {});
+}

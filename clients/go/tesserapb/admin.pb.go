@@ -3385,7 +3385,8 @@ func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
 
 type FindWritesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	OwedBy        *uint32                `protobuf:"varint,1,opt,name=owed_by,json=owedBy,proto3,oneof" json:"owed_by,omitempty"`
+	Debtors       []uint32               `protobuf:"varint,1,rep,packed,name=debtors,proto3" json:"debtors,omitempty"`
+	ReadsArchive  bool                   `protobuf:"varint,2,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3420,18 +3421,26 @@ func (*FindWritesRequest) Descriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
-func (x *FindWritesRequest) GetOwedBy() uint32 {
-	if x != nil && x.OwedBy != nil {
-		return *x.OwedBy
+func (x *FindWritesRequest) GetDebtors() []uint32 {
+	if x != nil {
+		return x.Debtors
 	}
-	return 0
+	return nil
+}
+
+func (x *FindWritesRequest) GetReadsArchive() bool {
+	if x != nil {
+		return x.ReadsArchive
+	}
+	return false
 }
 
 type FindWritesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Logged        []*Region              `protobuf:"bytes,1,rep,name=logged,proto3" json:"logged,omitempty"`
-	Archived      []*Region              `protobuf:"bytes,2,rep,name=archived,proto3" json:"archived,omitempty"`
+	Secured       []*Region              `protobuf:"bytes,1,rep,name=secured,proto3" json:"secured,omitempty"`
+	Expected      []*Region              `protobuf:"bytes,2,rep,name=expected,proto3" json:"expected,omitempty"`
 	Lacking       []*Region              `protobuf:"bytes,3,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3466,16 +3475,16 @@ func (*FindWritesResponse) Descriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
-func (x *FindWritesResponse) GetLogged() []*Region {
+func (x *FindWritesResponse) GetSecured() []*Region {
 	if x != nil {
-		return x.Logged
+		return x.Secured
 	}
 	return nil
 }
 
-func (x *FindWritesResponse) GetArchived() []*Region {
+func (x *FindWritesResponse) GetExpected() []*Region {
 	if x != nil {
-		return x.Archived
+		return x.Expected
 	}
 	return nil
 }
@@ -3485,6 +3494,13 @@ func (x *FindWritesResponse) GetLacking() []*Region {
 		return x.Lacking
 	}
 	return nil
+}
+
+func (x *FindWritesResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Region struct {
@@ -5422,15 +5438,15 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18\x01 \x01(\v2\x13.tessera.v1.ArchiveR\aarchive\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\bR\x06closes\"\x14\n" +
-	"\x12ConfirmCutResponse\"=\n" +
-	"\x11FindWritesRequest\x12\x1c\n" +
-	"\aowed_by\x18\x01 \x01(\rH\x00R\x06owedBy\x88\x01\x01B\n" +
-	"\n" +
-	"\b_owed_by\"\x9e\x01\n" +
-	"\x12FindWritesResponse\x12*\n" +
-	"\x06logged\x18\x01 \x03(\v2\x12.tessera.v1.RegionR\x06logged\x12.\n" +
-	"\barchived\x18\x02 \x03(\v2\x12.tessera.v1.RegionR\barchived\x12,\n" +
-	"\alacking\x18\x03 \x03(\v2\x12.tessera.v1.RegionR\alacking\"T\n" +
+	"\x12ConfirmCutResponse\"R\n" +
+	"\x11FindWritesRequest\x12\x18\n" +
+	"\adebtors\x18\x01 \x03(\rR\adebtors\x12#\n" +
+	"\rreads_archive\x18\x02 \x01(\bR\freadsArchive\"\xb6\x01\n" +
+	"\x12FindWritesResponse\x12,\n" +
+	"\asecured\x18\x01 \x03(\v2\x12.tessera.v1.RegionR\asecured\x12.\n" +
+	"\bexpected\x18\x02 \x03(\v2\x12.tessera.v1.RegionR\bexpected\x12,\n" +
+	"\alacking\x18\x03 \x03(\v2\x12.tessera.v1.RegionR\alacking\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"T\n" +
 	"\x06Region\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
@@ -5729,8 +5745,8 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	38, // 30: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	37, // 31: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
 	37, // 32: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	49, // 33: tessera.v1.FindWritesResponse.logged:type_name -> tessera.v1.Region
-	49, // 34: tessera.v1.FindWritesResponse.archived:type_name -> tessera.v1.Region
+	49, // 33: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
+	49, // 34: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
 	49, // 35: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
 	53, // 36: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
 	61, // 37: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
@@ -5819,7 +5835,6 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[54].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),

@@ -26,9 +26,13 @@ fn the_request_to_confirm_a_cut_is_encoded_as_it_was() {
 
 #[test]
 fn the_search_for_writes_is_encoded_as_it_was() {
-    assert_eq!(pb::FindWritesRequest { owed_by: Some(3) }.encode_to_vec(), b"\x08\x03");
+    assert_eq!(
+        pb::FindWritesRequest { debtors: vec![3], reads_archive: true }.encode_to_vec(),
+        b"\x0a\x01\x03\x10\x01"
+    );
     let region = pb::Region { start: "a".into(), end: "b".into(), from: 1, to: 2 };
     let empty = || vec![pb::Region::default()];
-    let found = pb::FindWritesResponse { logged: vec![region], archived: empty(), lacking: empty() };
-    assert_eq!(found.encode_to_vec(), b"\x0a\x0a\x0a\x01a\x12\x01b\x18\x01\x20\x02\x12\0\x1a\0");
+    let found =
+        pb::FindWritesResponse { secured: vec![region], expected: empty(), lacking: empty(), epoch: 7 };
+    assert_eq!(found.encode_to_vec(), b"\x0a\x0a\x0a\x01a\x12\x01b\x18\x01\x20\x02\x12\0\x1a\0\x20\x07");
 }

@@ -46,7 +46,7 @@ pub use import::Import;
 pub use join::{Joiner, Receipt};
 pub use location::Location;
 pub use notes::{Note, NoteKind};
-pub use owed::Debtor;
+pub use owed::{Debtor, Debts};
 pub use probe::Probe;
 pub use progress::Progress;
 pub use prune::Pruned;

@@ -25,6 +25,21 @@ pub struct Debtor {
     pub members: BTreeMap<NodeId, String>,
 }
 
+/// From when on each node may owe something. It stays true as it ages.
+#[derive(Clone, Debug, Default)]
+pub struct Debts {
+    /// Times before the first base do not count.
+    first: Timestamp,
+    noted: BTreeMap<NodeId, Timestamp>,
+}
+
+impl Debts {
+    pub fn oldest_of(&self, nodes: &[NodeId]) -> Timestamp {
+        let noted = nodes.iter().map(|node| self.noted.get(node).copied().unwrap_or_default());
+        noted.min().unwrap_or_default().max(self.first)
+    }
+}
+
 impl Archive {
     /// Says that the node has nothing more to ship from before this time.
     pub fn note_owed(&self, from: Timestamp, debtor: &Debtor) -> Result<Note> {
@@ -39,19 +54,15 @@ impl Archive {
         }
     }
 
-    /// What it lacks of the times that this node may owe, the future included. Those before its first base do not count.
-    pub fn lacks_of(&self, node: NodeId) -> Result<Vec<Region>> {
+    pub fn debts(&self) -> Result<Debts> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
         let oldest = RangeMap::from_iter(parts.iter().rev().map(|part| (part.cells.clone(), part.from)));
-        let mut from = oldest.iter().map(|(_, &from)| from).fold(self.pruned_before()?, Ord::max);
-        for note in self.notes(NoteKind::Owed)?.into_iter().rev() {
-            if note.number > from.0 && self.debtor(note)?.is_some_and(|debtor| debtor.node == node) {
-                from = Timestamp(note.number);
-            }
+        let first = oldest.iter().map(|(_, &from)| from).fold(self.pruned_before()?, Ord::max);
+        let mut noted = BTreeMap::new();
+        for note in self.notes(NoteKind::Owed)? {
+            noted.extend(self.debtor(note)?.map(|debtor| (debtor.node, Timestamp(note.number))));
         }
-        let gaps =
-            self.survey(from, &mut Err, |_, _, _| Ok(()))?.breaks(&Region::all_keys(from..Timestamp::MAX));
-        Ok(gaps.into_iter().map(|gap| gap.region).collect())
+        Ok(Debts { first, noted })
     }
 
     /// What it lacks from this time on, the future included, but for what was pruned and no base needs.

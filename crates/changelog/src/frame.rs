@@ -113,14 +113,21 @@ impl Head {
 }
 
 /// Its words show whether two reads have given the same wrong bytes.
-pub fn unsound(kind: io::ErrorKind, bytes: &[u8]) -> io::Error {
-    io::Error::new(kind, format!("a checksum is wrong, of bytes whose hash is {:016x}", xxh3_64(bytes)))
+pub fn unsound(bytes: &[u8]) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("a checksum is wrong, of bytes whose hash is {:016x}", xxh3_64(bytes)),
+    )
 }
 
 impl Body {
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        xxh3_64(bytes) == self.checksum
+    }
+
     pub fn decode(&self, mut bytes: &[u8]) -> io::Result<Vec<Writes>> {
-        if xxh3_64(bytes) != self.checksum {
-            return Err(unsound(io::ErrorKind::InvalidData, bytes));
+        if !self.matches(bytes) {
+            return Err(unsound(bytes));
         }
         let mut all = Vec::new();
         while !bytes.is_empty() {

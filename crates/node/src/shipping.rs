@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tessera_archive::{Archive, Origin, Probe};
+use tessera_archive::{Archive, Debts, Origin, Probe};
 use tessera_map::Map;
 use tessera_model::{Epoch, NodeId, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Duty, Ending, Order, Region, Shipped};
@@ -84,10 +84,23 @@ impl Archiver {
         })
     }
 
-    /// It also reads the archive, from the oldest time that the `debtor` may owe, if there is one.
-    pub fn find_writes(&self, debtor: Option<NodeId>) -> Result<FoundWrites, ShippingError> {
+    pub fn find_writes(&self, debtors: &[NodeId], reads_archive: bool) -> Result<FoundWrites, ShippingError> {
         let link = self.link.lock().clone().ok_or(ShippingError::NoLog)?;
-        owed::find_writes(&link, debtor)
+        owed::find_writes(&link, debtors, reads_archive)
+    }
+
+    /// As [`ArchiveAccess::confirm`]. The node then knows from when on the archive counts.
+    pub fn confirm(
+        &self,
+        map: &Map,
+        to: &tessera_map::Destination,
+        at: Timestamp,
+        closes: bool,
+    ) -> Result<(), ShippingError> {
+        self.access.confirm(map, to, at, closes)?;
+        let link = self.link.lock().clone();
+        link.iter().for_each(|link| owed::learn_debts(link));
+        Ok(())
     }
 
     /// Has the node write a base of the span that begins at this time or later, unless it knows of one.
@@ -165,6 +178,7 @@ impl<'a> Shipping<'a> {
             chunk_bytes: options.config.limits.chunk_bytes as u64,
             meters: meters.clone(),
             known: Known::new().into(),
+            debts: Mutex::default(),
             failures: Default::default(),
             line: Line { inbox: Some(inbox.clone()), has_order: false }.into(),
         });
@@ -231,6 +245,8 @@ struct Link {
     chunk_bytes: u64,
     meters: Arc<Meters>,
     known: Mutex<Known>,
+    /// As they were last read.
+    debts: Mutex<Debts>,
     /// For each [`Job`].
     failures: [Mutex<Option<String>>; 4],
     line: Mutex<Line>,

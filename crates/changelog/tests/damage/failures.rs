@@ -119,11 +119,7 @@ fn stuck() -> (Changelog<MemoryFiles>, BTreeMap<Parked, Vec<u8>>) {
     (log, archive)
 }
 
-fn write_and_park(
-    log: &Changelog<MemoryFiles>,
-    batches: Range<u64>,
-    archive: &mut BTreeMap<Parked, Vec<u8>>,
-) {
+fn write_and_park(log: &Changelog<impl Files>, batches: Range<u64>, archive: &mut BTreeMap<Parked, Vec<u8>>) {
     for (at, (version, cell, _)) in batches.map(|at| (at, write(at))) {
         let edits = vec![StoreEdit::Write(Writes::of(version, [(cell, Some(Value::new([7; 4 << 10])))]))];
         _ = log.append(&StoreBatch { position: Position(at), edits }, || Some(JournalHash(at)));
@@ -136,7 +132,7 @@ fn write_and_park(
 }
 
 /// The times of the slice that one order for everything gives, if its fetches find only these files.
-fn ship_from(log: &Changelog<MemoryFiles>, archive: &BTreeMap<Parked, Vec<u8>>) -> Option<Range<u64>> {
+fn ship_from(log: &Changelog<impl Files>, archive: &BTreeMap<Parked, Vec<u8>>) -> Option<Range<u64>> {
     let (archived, left_to_others, tick) = (Regions::default(), Regions::default(), Duration::from_secs(1));
     let order = Order { archive: Epoch(1), tick, archived, left_to_others, bytes: u64::MAX };
     let fetch = |name, Range { start, end }| {
@@ -175,4 +171,29 @@ fn many_parked_files_are_given_up_after_one_wait() {
     append_and_write(&log, 302..303);
     let shipped = (0..400).find_map(|_| ship_from(&log, &BTreeMap::new()));
     assert_eq!(shipped, Some(archive.keys().last().unwrap().end.0..303));
+}
+
+#[test]
+fn a_wrong_read_is_not_parked() {
+    let left = Mutex::new(0..0);
+    let fault = || left.lock().unwrap().next().map(|_| -50);
+    let (log, mut archive) =
+        (Changelog::open(Failing(MemoryFiles::default(), &fault), 1 << 20).unwrap(), BTreeMap::new());
+    append_and_write(&log, 1..2);
+    *left.lock().unwrap() = 0..u32::MAX;
+    write_and_park(&log, 2..150, &mut archive);
+    *left.lock().unwrap() = 0..0;
+    write_and_park(&log, 150..302, &mut archive);
+    append_and_write(&log, 302..303);
+    assert_eq!(ship_from(&log, &archive), Some(2..303));
+}
+
+#[test]
+fn a_last_head_that_is_read_wrongly_does_not_pass_for_torn() {
+    let (files, left) = (MemoryFiles::default(), Mutex::new(0..20));
+    let log = Changelog::open(files.clone(), BUDGET).unwrap();
+    append(&log, 1..5);
+    log.write();
+    let fault = || left.lock().unwrap().next().map(|_| -50);
+    assert_eq!(ship(&Changelog::open(Failing(files, &fault), BUDGET).unwrap()), [(2, 5)]);
 }

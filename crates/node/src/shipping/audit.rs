@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tessera_archive::{Archive, Error};
 use tessera_model::{Span, Timestamp};
 
-use super::{Job, Link, ShippingError};
+use super::{Job, Link, ShippingError, owed};
 
 /// An audit reads the heads of all nodes' objects, so the nodes take turns of about so many ticks.
 const TURN_TICKS: u32 = 10;
@@ -33,6 +33,7 @@ pub(super) fn keep(link: &Link) {
         if is_due {
             let (began, read_before) = (Instant::now(), archive.read_bytes());
             let result = audit(link, archive, &mut asked);
+            owed::learn_debts(link);
             let took = began.elapsed();
             let cost = took.min(COST_OF_A_BYTE_MAX.mul_f64((archive.read_bytes() - read_before) as f64));
             least_rest = took.max(cost * REST_FACTOR);

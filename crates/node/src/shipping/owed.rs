@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tessera_archive::{Archive, Debtor, Note, Result};
 use tessera_map::ClusterVersion;
-use tessera_model::{NodeId, Timestamp};
+use tessera_model::{Epoch, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 
 use super::{Link, ShippingError};
@@ -17,23 +17,40 @@ const RENEWAL_TICKS: u32 = 5;
 const WAKE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct FoundWrites {
-    /// What the node can ship, now or once that is resolved.
-    pub logged: Regions,
-    /// As far as it knows.
-    pub archived: Regions,
-    /// By a look at the archive.
+    /// Of the node's map.
+    pub epoch: Epoch,
+    /// What its log has whole, or knows to be archived.
+    pub secured: Regions,
+    /// What its log will have, if its replicas keep up.
+    pub expected: Regions,
+    /// What the archive may lack of the times that the debtors may owe.
     pub lacking: Regions,
 }
 
-pub(super) fn find_writes(link: &Link, debtor: Option<NodeId>) -> Result<FoundWrites, ShippingError> {
-    let known = link.with_log(|log| Some((log.owed(link.since)?, log.archived(link.since))));
-    let (logged, archived) = known.flatten().ok_or(ShippingError::NoLog)?;
-    let lacking = match debtor {
-        Some(node) => link.access.open(&link.map(), &link.destination())?.lacks_of(node)?,
-        None => vec![],
+pub(super) fn find_writes(
+    link: &Link,
+    debtors: &[NodeId],
+    reads_archive: bool,
+) -> Result<FoundWrites, ShippingError> {
+    let map = link.map();
+    let known = link.with_log(|log| Some((log.owed(link.since)?, log.secured(link.since))));
+    let (expected, secured) = known.flatten().ok_or(ShippingError::NoLog)?;
+    let lacking = if reads_archive {
+        let archive = link.access.open(&map, &link.destination())?;
+        let wanted = archive.wants_from(archive.debts()?.oldest_of(debtors))?;
+        wanted.into_iter().map(|it| Region { span: it.span, times: it.times }).collect()
+    } else {
+        let times = link.debts.lock().oldest_of(debtors)..Timestamp::MAX;
+        Regions::from_iter([Region { span: Span::data(), times }])
     };
-    let lacking = lacking.into_iter().map(|it| Region { span: it.span, times: it.times }).collect();
-    Ok(FoundWrites { logged, archived, lacking })
+    Ok(FoundWrites { epoch: map.epoch(), secured, expected, lacking })
+}
+
+/// For a removal while the archive is away. If it fails, what the node knew before still holds.
+pub(super) fn learn_debts(link: &Link) {
+    if let Some(Ok(debts)) = link.archive.get().map(Archive::debts) {
+        *link.debts.lock() = debts;
+    }
 }
 
 pub(super) fn keep_noted(link: &Link) {

@@ -42,7 +42,7 @@ pub async fn probe(node: Handle, map: Map, request: pb::ProbeArchiveRequest) -> 
 pub async fn confirm(node: Handle, map: Map, request: pb::ConfirmCutRequest) -> Result<(), Status> {
     let pb::Archive { url, tick_ms } = request.archive.unwrap_or_default();
     let to = Destination { url, tick: Duration::from_millis(tick_ms.into()) };
-    let work = move || node.archiver().access.confirm(&map, &to, Timestamp(request.at), request.closes);
+    let work = move || node.archiver().confirm(&map, &to, Timestamp(request.at), request.closes);
     tessera_access::on_own_thread("ship-confirm", work).await?.map_err(|error| match error {
         ShippingError::Unrestorable(Error::Gap(gap)) => Status::data_loss(gap.to_string()),
         ShippingError::Unrestorable(error)
@@ -58,20 +58,20 @@ pub async fn find_writes(
     node: Handle,
     request: pb::FindWritesRequest,
 ) -> Result<pb::FindWritesResponse, Status> {
-    let work = move || node.archiver().find_writes(request.owed_by.map(NodeId));
-    let FoundWrites { logged, archived, lacking } =
-        tessera_access::on_own_thread("ship-find", work)
-            .await?
-            .map_err(|error| Status::unavailable(error.to_string()))?;
+    let debtors = Vec::from_iter(request.debtors.into_iter().map(NodeId));
+    let work = move || node.archiver().find_writes(&debtors, request.reads_archive);
+    let FoundWrites { epoch, secured, expected, lacking } = tessera_access::on_own_thread("ship-find", work)
+        .await?
+        .map_err(|error| Status::unavailable(error.to_string()))?;
     let region = |Region { span, times }| pb::Region {
         start: span.start.to_vec().into(),
         end: span.end.to_vec().into(),
         from: times.start.0,
         to: times.end.0,
     };
-    let [logged, archived, lacking] =
-        [logged, archived, lacking].map(|all: Regions| all.iter().map(region).collect());
-    Ok(pb::FindWritesResponse { logged, archived, lacking })
+    let [secured, expected, lacking] =
+        [secured, expected, lacking].map(|all: Regions| all.iter().map(region).collect());
+    Ok(pb::FindWritesResponse { epoch: epoch.0, secured, expected, lacking })
 }
 
 pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status> {

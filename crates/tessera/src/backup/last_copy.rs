@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tessera_api::pb;
 use tessera_console::ArchiveHealth;
-use tessera_model::{Key, NodeId, Span, Timestamp};
+use tessera_model::{Epoch, Key, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 use tonic::Code;
 
@@ -43,7 +43,8 @@ async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk>
         let is_late = Instant::now() >= deadline;
         let risk = match report.filter(|report| !report.candidate).map(|report| report.archive) {
             Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
-            Some(Some(_)) => Risk::None,
+            // One that has missed its drain cannot tell.
+            Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
             // It is starting, and will tell soon.
             Some(None) if !is_late => Risk::Unaccounted,
             _ => risk_without(cluster, &[member.id]).await?,
@@ -64,14 +65,14 @@ async fn risk_without(cluster: &Cluster, leavers: &[NodeId]) -> Result<Risk> {
     let others = cluster.present().filter(|member| !leavers.contains(&member.id));
     let mut others = Vec::from_iter(others.map(|member| &member.profile.client_address));
     fastrand::shuffle(&mut others);
-    let request = pb::FindWritesRequest { owed_by: None };
-    let answers = ask_each(&others, PATIENCE, async |admin| admin.find_writes(request).await).await;
-    let (mut archived, mut logged, mut readers) = (vec![], vec![], vec![]);
+    let debtors = Vec::from_iter(leavers.iter().map(|node| node.0));
+    let request = |reads_archive| pb::FindWritesRequest { debtors: debtors.clone(), reads_archive };
+    let answers = ask_each(&others, PATIENCE, async |admin| admin.find_writes(request(false)).await).await;
+    let (mut all, mut readers) = (vec![], vec![]);
     for (address, answer) in others.iter().zip(answers) {
         match answer {
             Ok(found) => {
-                archived.extend(found.archived);
-                logged.extend(found.logged);
+                all.push(found);
                 readers.push(address);
             }
             Err(status) if status.code() == Code::Unimplemented => return Ok(Risk::Unknown),
@@ -81,41 +82,37 @@ async fn risk_without(cluster: &Cluster, leavers: &[NodeId]) -> Result<Risk> {
             Err(_) => {}
         }
     }
-    let (archived, logged) = (regions_of(&archived), regions_of(&logged));
-    let judge = |wanted: Regions| {
-        if wanted.without(&archived).without(&logged).is_empty() { Risk::None } else { Risk::Unaccounted }
-    };
+    let kept = kept_by(&all, cluster.map.epoch());
+    let is_safe = |found: &pb::FindWritesResponse| regions_of(&found.lacking).without(&kept).is_empty();
+    if all.iter().any(is_safe) {
+        return Ok(Risk::None);
+    }
     for address in readers.iter().take(READERS_MAX) {
-        if let Some(lacking) = read_lacking(address, leavers).await {
-            return Ok(judge(lacking));
+        if let Ok(found) =
+            ask(address, READER_PATIENCE, async |admin| admin.find_writes(request(true)).await).await
+        {
+            return Ok(if is_safe(&found) { Risk::None } else { Risk::Unaccounted });
         }
     }
-    // Without the archive, the logs must go on from what their nodes know to be there. Older writes could be missing
-    // only if several holders were.
-    let onwards = |Region { span, times }| Region { span, times: times.start..Timestamp::MAX };
-    let wanted = Regions::from_iter(archived.iter().map(onwards));
-    let is_known =
-        leavers.len() == 1 && readers.len() == others.len() && wanted.latest(&Span::data()).is_some();
-    Ok(if is_known { judge(wanted) } else { Risk::Unaccounted })
+    Ok(Risk::Unaccounted)
 }
 
-async fn read_lacking(address: &str, debtors: &[NodeId]) -> Option<Regions> {
-    let mut lacking = vec![];
-    for debtor in debtors {
-        let request = pb::FindWritesRequest { owed_by: Some(debtor.0) };
-        lacking.extend(
-            ask(address, READER_PATIENCE, async |admin| admin.find_writes(request).await).await.ok()?.lacking,
-        );
-    }
-    Some(regions_of(&lacking))
+/// A replica that lags may take a copy, and never log what it expects. So that counts only for times that no log has whole yet,
+/// and only from a node whose map is this new.
+fn kept_by(all: &[pb::FindWritesResponse], epoch: Epoch) -> Regions {
+    let secured = regions_of(all.iter().flat_map(|found| &found.secured));
+    let past = secured.iter().map(|Region { span, times }| Region { span, times: Timestamp(0)..times.end });
+    let current = all.iter().filter(|found| found.epoch >= epoch.0);
+    let expected = regions_of(current.flat_map(|found| &found.expected)).without(&past.collect());
+    secured.iter().chain(expected.iter()).collect()
 }
 
-fn regions_of(regions: &[pb::Region]) -> Regions {
+fn regions_of<'a>(regions: impl IntoIterator<Item = &'a pb::Region>) -> Regions {
     let region = |it: &pb::Region| Region {
         span: Span { start: Key::new(&it.start), end: Key::new(&it.end) },
         times: Timestamp(it.from)..Timestamp(it.to),
     };
-    regions.iter().map(region).collect()
+    regions.into_iter().map(region).collect()
 }
 
 pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result<()> {
@@ -124,7 +121,7 @@ pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result
             "has unshipped writes, and may have their last copy; try again once it can write to the archive"
         }
         Risk::Unaccounted if !force => {
-            "does not answer, and may have the last copy of unshipped writes; let it run until it has shipped them"
+            "is silent or cut off, and may have the last copy of unshipped writes; let it run until it has shipped them"
         }
         risk => {
             warn(cluster, name, risk).await;

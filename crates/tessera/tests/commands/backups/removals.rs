@@ -33,6 +33,9 @@ fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes()
     place.come_back();
     back_up(&dev, &bank, "now");
     dev.run("node remove n4").fails(4, "may have the last copy of unshipped writes");
+    place.go_away();
+    dev.run("node remove n4").fails(4, "may have the last copy of unshipped writes");
+    place.come_back();
     dev.run("node disown n4").fails(4, "may have the last copy of unshipped writes");
 
     let mut feed = place.spawn(&format!("feed --since {first}"));

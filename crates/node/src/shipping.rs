@@ -89,20 +89,6 @@ impl Archiver {
         owed::find_writes(&link, debtors, reads_archive)
     }
 
-    /// As [`ArchiveAccess::confirm`]. The node then knows from when on the archive counts.
-    pub fn confirm(
-        &self,
-        map: &Map,
-        to: &tessera_map::Destination,
-        at: Timestamp,
-        closes: bool,
-    ) -> Result<(), ShippingError> {
-        self.access.confirm(map, to, at, closes)?;
-        let link = self.link.lock().clone();
-        link.iter().for_each(|link| owed::learn_debts(link));
-        Ok(())
-    }
-
     /// Has the node write a base of the span that begins at this time or later, unless it knows of one.
     pub fn ask_for_base(&self, span: &Span, from: Timestamp) {
         self.link.lock().iter().for_each(|link| link.known.lock().ask_for(span, from));

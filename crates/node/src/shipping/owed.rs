@@ -37,7 +37,10 @@ pub(super) fn find_writes(
     let (expected, secured) = known.flatten().ok_or(ShippingError::NoLog)?;
     let lacking = if reads_archive {
         let archive = link.access.open(&map, &link.destination())?;
-        let wanted = archive.wants_from(archive.debts()?.oldest_of(debtors))?;
+        let debts = archive.debts()?;
+        link.debts.lock().clone_from(&debts);
+        let wanted =
+            if debtors.is_empty() { vec![] } else { archive.wants_from(debts.oldest_of(debtors))? };
         wanted.into_iter().map(|it| Region { span: it.span, times: it.times }).collect()
     } else {
         let times = link.debts.lock().oldest_of(debtors)..Timestamp::MAX;

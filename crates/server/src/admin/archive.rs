@@ -42,7 +42,7 @@ pub async fn probe(node: Handle, map: Map, request: pb::ProbeArchiveRequest) -> 
 pub async fn confirm(node: Handle, map: Map, request: pb::ConfirmCutRequest) -> Result<(), Status> {
     let pb::Archive { url, tick_ms } = request.archive.unwrap_or_default();
     let to = Destination { url, tick: Duration::from_millis(tick_ms.into()) };
-    let work = move || node.archiver().confirm(&map, &to, Timestamp(request.at), request.closes);
+    let work = move || node.archiver().access.confirm(&map, &to, Timestamp(request.at), request.closes);
     tessera_access::on_own_thread("ship-confirm", work).await?.map_err(|error| match error {
         ShippingError::Unrestorable(Error::Gap(gap)) => Status::data_loss(gap.to_string()),
         ShippingError::Unrestorable(error)

@@ -52,7 +52,11 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
         note(format_args!("nothing more is written to {}", earlier.url));
     }
     note(format_args!("the nodes write to {}, and go on if this command is stopped", wanted.url));
-    print_restorable(wait_until_confirmed(&mut cluster, false).await?, common);
+    let at = wait_until_confirmed(&mut cluster, false).await?;
+    // Each node learns from when on the archive counts, so that it can vouch for a dead one even if that is away.
+    let request = || pb::FindWritesRequest { debtors: vec![], reads_archive: true };
+    cluster.survey(|_| true, async |admin| admin.find_writes(request()).await).await;
+    print_restorable(at, common);
     Ok(())
 }
 

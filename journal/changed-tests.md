@@ -1112,3 +1112,29 @@ It also read the work on deadlines, witnesses and memory before that was merged,
 - **129 reproductions** were compared with their finders' originals. They differed in style, in shared code, and by one more case, but in no limit or verdict. † `a-copy-of-the-wrong-replica-confirms-an-overdraft.py` now lets an operator end a halt beside a lost disk, and checks every balance.
 
 Another such reading covered `0354843e`, which stages one break fewer in two scripts. That in `bookmarks.rs` is stricter. That in `tallies.rs` is as strict as before, but a copy that began anew could always pass it.
+
+## From `540e550b` to `59ec9535`
+
+This is an independent, model-run reading of the tests, scripts, monitors and mutants that changed. The reader wrote none of them, and ran none.
+The witnesses have now been merged, and the verdicts marked † above hold for them: the 125 ms, the homecoming's excuse and the reads in a dispute are still looser.
+
+### Looser
+
+| change | was the old test wrong? | verdict |
+|---|---|---|
+| `the_memory_that_an_attack_takes_…` lets an attack take less memory if the nodes were starved | Only for the two silent attacks, on a busy machine | **Looser than its reason.** One second of waiting in two minutes excuses any attack, however little it took |
+| A harsh seed is excused by `right_copies.rs` | Yes. It demanded what no design can give | **Wider than the proof.** One machine that once finds the right copies silent excuses later wrong answers for any key. Nothing asserts that the campaign in `seeds.rs` needs no excuse |
+| Three tests in the archive's `gaps.rs` supply every member's note before they expect an error | Yes. They took silence for loss | Stricter about false alarms, but **no test demands that a feed ends at a real gap while a member is silent.** That open bug has no expected failure |
+| The monitor lets a replica with holes look up a map's hash | Outdated by the fix | **Looser,** and narrowly so |
+
+### As strict, or stricter
+
+- **Stricter:** the backup's storms excuse no gap, the change log meets EIO at a start, no replica may stay second-hand, `roll.py` verifies a backup, and several expected failures must now pass.
+- **The old test was wrong:** `a_straggler_replays_no_overdraft_if_only_…` expected "0" in a row that was never written. The ledger summed tallies wrongly if it heard of writes out of order. `plant()` in `two-stragglers-copy-a-wrong-outcome-…` gave up at the first table. That script's verdict is unchanged, and still accepts errors in place of outcomes.
+- **New setups keep their demands:** `--quiet 2s` in a test of callers' memory, `--allow-empty` for two empty mirrors, and `setpriv` and `taskset` in the scripts. Three outvotings and 101 applied attempts are exact counts. The hash of a row is pinned at both widths, and two unit tests have moved to `stretches.rs`, where one probes bare prefixes.
+- **The mutants** that were requoted break the same rules.
+
+### The promises since `9552655c`
+
+Three open bugs stood among the limits without being called bugs: the gap after copies in promise 13, which is a new exception, the lost row that is taken for deleted, and the sums of quiet adds in the archive.
+Promise 12 said that no design avoids the pace of the slower replica, for which there is an argument but no proof. The exception for an older node's INVALID_ARGUMENT is new too.

@@ -4,6 +4,7 @@ mod links;
 mod liveness;
 mod outboxes;
 mod session;
+mod wall_clock;
 
 pub(crate) use self::links::{Link, Links, Window};
 pub(crate) use self::liveness::Liveness;

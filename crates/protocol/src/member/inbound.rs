@@ -145,6 +145,7 @@ impl Member {
         if outlived || session.received.is_some_and(|last| packet.sequence <= last) {
             return;
         }
+        link.wall_clock.on_packet(packet.wall);
         if !link.liveness.has_piled_up() {
             session.read_at = Some(self.context.clock.monotonic());
         }

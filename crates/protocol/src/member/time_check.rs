@@ -1,7 +1,7 @@
 //! A node that has started, or may have missed some time, asks its peers for the time before it stamps a request.
 //!
 //! That takes one round trip. If no other failure domain answers, the node goes on by the timestamps that it has
-//! observed, so that a zone which is cut off still serves its own ranges. No [deadline](crate::deadline) rests on this.
+//! observed, so that a zone which is cut off still serves its own ranges. No deadline rests on this.
 
 use tessera_map::Nodes;
 use tessera_model::Instant;

@@ -21,8 +21,6 @@ const LEAD_MAX: Duration = ms(2001);
 pub struct Clocks {
     /// The machines whose clocks have ever jumped.
     pub(super) wild: BTreeSet<MachineId>,
-    /// One of them has been behind.
-    pub(super) was_slow: bool,
     /// Some map had fewer than three zones, so that one of them might outvote the rest.
     had_few_zones: bool,
 }
@@ -102,7 +100,6 @@ impl World {
     }
 
     pub fn set_clock(&mut self, id: MachineId, ahead_nanos: i64) {
-        self.monitor.clocks.was_slow |= ahead_nanos < 0;
         note!(self, id, Fault, "clock is now off by {:+.3} s", ahead_nanos as f64 / 1e9);
         self.machines[id].jump = ahead_nanos;
         self.monitor.clocks.wild.insert(id);

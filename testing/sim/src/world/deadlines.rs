@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_model::{Answer, Guard, Reply, Request, RequestId, Span, Test, Timestamp, Transaction, Verdict};
-use tessera_protocol::report::Event;
+use tessera_model::{Answer, Guard, Reply, Request, RequestId, Test, Timestamp, Transaction, Verdict};
 
 use super::World;
 use crate::breach::{Breach, Checked};
@@ -19,8 +18,6 @@ const GRACE: Duration = ms(100);
 pub struct Deadlines {
     /// When each id was first sent, or `None` if any of its calls was in time.
     late_since: BTreeMap<RequestId, Option<Duration>>,
-    /// When a holder of these keys cast a vote that it may have lost, which no deadline can stop (R14). That is an open bug.
-    recasts: Vec<(Duration, Span)>,
 }
 
 fn deadline_of(guard: &Guard) -> Option<Timestamp> {
@@ -63,26 +60,12 @@ impl World {
         }
     }
 
-    pub fn note_recast_vote(&mut self, id: MachineId, event: Event) {
-        let machine = &self.machines[id];
-        if event == Event::VoteRecollected
-            && (machine.may_doubt || machine.awaits_token)
-            && let Some((map, node)) = self.monitor.newest.as_ref().zip(machine.node)
-        {
-            self.clients
-                .deadlines
-                .recasts
-                .extend(map.held_by(node).map(|range| (self.now, range.span.clone())));
-        }
-    }
-
     /// Nothing commits that was sent only after its deadline, and nothing is declined long before it.
     pub fn watch_deadlines(&mut self, id: MachineId, index: usize, reply: &Reply) -> Checked {
         let Ok(answer @ (Answer::Ran { outcome, .. } | Answer::Recorded(outcome))) = reply else {
             return Ok(());
         };
-        let (call, Deadlines { late_since, recasts }) =
-            (&self.clients.history.calls[index], &self.clients.deadlines);
+        let (call, late_since) = (&self.clients.history.calls[index], &self.clients.deadlines.late_since);
         let late_since = match (&call.request, answer) {
             (Request::Transact(transaction), Answer::Ran { .. }) => {
                 if let Verdict::GuardFailed(guard) = outcome.verdict
@@ -95,15 +78,10 @@ impl World {
             }
             (request, _) => request.id().and_then(|id| *late_since.get(id)?),
         };
-        let Some(sent) = late_since.filter(|_| self.monitor.clocks.wild.len() <= 1) else { return Ok(()) };
-        let may_concern = |(at, span): &(Duration, Span)| {
-            *at >= sent && call.request.id().is_none_or(|id| span.contains(&id.home))
-        };
+        if late_since.is_none() || self.monitor.clocks.wild.len() > 1 {
+            return Ok(());
+        }
         if outcome.verdict == Verdict::Committed {
-            if self.monitor.clocks.was_slow && recasts.iter().any(may_concern) {
-                self.count("watched", "excused-late-commits", 1);
-                return Ok(());
-            }
             return Err(Breach::new(
                 "late commit",
                 format!("{id} commits #{index}, sent after its deadline"),

@@ -99,7 +99,7 @@ fn a_deadline_without_a_key_is_not_left_to_a_machine_that_stood_still() {
     cluster.finish();
 }
 
-/// Machine 1 has stood still, and has voted for a late capture. Only machine 2 can make a majority with it.
+/// Machine 1 has stood still, and is sent a late capture. Only machine 2 can make a majority with it.
 #[test]
 fn a_replica_that_restarts_does_not_follow_a_slow_clocks_vote() {
     let mut cluster = zoned();
@@ -115,14 +115,13 @@ fn a_replica_that_restarts_does_not_follow_a_slow_clocks_vote() {
     cluster.run_for(ms(5000));
     let again = cluster.submit(2, cluster.request(call));
     assert_eq!(verdict(&mut cluster, again), DECLINED);
-    assert!(cluster.count(Event::VoteRecollected) > 0);
+    assert_eq!(cluster.count(Event::VoteRecollected), 0, "a late capture gets not even one vote");
     cluster.start(3);
     cluster.finish();
 }
 
-/// An open bug. After a power cut, neither of the others can tell that it has not voted for the capture in time.
+/// After a power cut, neither of the others could tell that it has not voted for the capture in time.
 #[test]
-#[should_panic(expected = "the late capture commits")]
 fn replicas_that_lose_power_do_not_follow_a_slow_clocks_vote() {
     let mut cluster = zoned();
     let until = cluster.true_time() + ms(300);
@@ -137,7 +136,8 @@ fn replicas_that_lose_power_do_not_follow_a_slow_clocks_vote() {
     (1..=3).for_each(|machine| cluster.start(machine));
     cluster.run_for(ms(5000));
     let again = cluster.submit(2, cluster.request(call));
-    assert_ne!(verdict(&mut cluster, again), Ok(Verdict::Committed), "the late capture commits");
+    assert_eq!(verdict(&mut cluster, again), DECLINED);
+    cluster.finish();
 }
 
 /// The capture took the fast path in time, and the replica that restarts after the deadline has lost its vote.
@@ -147,11 +147,19 @@ fn a_lost_vote_is_cast_again_after_the_deadline() {
         let mut cluster = zoned();
         cluster.back_up(2);
         let untold = cluster.discard_messages(|_, message| {
-            !matches!(message, Message::Share(_, ToShare::PreAccept(_)) | Message::Proposer(..))
+            !matches!(
+                message,
+                Message::Share(_, ToShare::PreAccept(_))
+                    | Message::Proposer(..)
+                    | Message::Probe(_)
+                    | Message::Echo(_)
+            )
         });
         let until = cluster.true_time() + ms(300);
+        let fast_paths = cluster.count(Event::FastPath);
         let call = capture(&mut cluster, 4, until);
         cluster.run_for(ms(1));
+        assert_eq!(cluster.count(Event::FastPath), fast_paths + 1);
         (1..=4).for_each(|machine| cluster.crash(machine));
         cluster.lift(untold);
         cluster.roll_back(2);
@@ -206,6 +214,61 @@ fn a_deadline_between_two_clocks_is_refused_until_a_third_is_heard() {
     cluster.run_for(ms(1000));
     let call = capture(&mut cluster, 2, until);
     assert_eq!(verdict(&mut cluster, call), DECLINED);
+    cluster.finish();
+}
+
+/// The second call waits for the first, and goes on by itself when that is refused.
+#[test]
+fn a_late_resend_is_checked_as_its_first_call_was() {
+    let mut cluster = Script::with(Plan { zones: 3, ..Plan::calm(3, &[&[1, 2, 3]]) });
+    cluster.commit(1, &["k0"]);
+    let until = cluster.true_time() + ms(15_000);
+    (1..=3).for_each(|machine| cluster.kill(machine));
+    cluster.run_for(ms(30_000));
+    cluster.set_clock(2, -HOUR_MS);
+    (1..=2).for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(3000));
+    let call = capture(&mut cluster, 2, until);
+    let resend = cluster.submit(2, cluster.request(call));
+    for call in [call, resend] {
+        assert_eq!(verdict(&mut cluster, call), Err(Failure::TimeInDoubt));
+    }
+    assert_eq!(cluster.count(Event::Joined), 1);
+    cluster.start(3);
+    cluster.finish();
+}
+
+/// Most clocks that run are slow, but they are all in one zone.
+#[test]
+fn a_slow_zone_does_not_outvote_the_only_other_that_runs() {
+    let mut cluster = zoned();
+    let until = cluster.true_time() + ms(15_000);
+    (1..=12).for_each(|machine| cluster.kill(machine));
+    cluster.run_for(ms(30_000));
+    for machine in [1, 4, 7, 10] {
+        cluster.set_clock(machine, -HOUR_MS);
+        cluster.start(machine);
+    }
+    cluster.start(2);
+    cluster.run_for(ms(5000));
+    let call = capture(&mut cluster, 1, until);
+    assert_eq!(verdict(&mut cluster, call), Err(Failure::TimeInDoubt));
+}
+
+#[test]
+fn one_fast_clock_beside_a_stopped_replica_refuses_no_deadline() {
+    let mut cluster = zoned();
+    cluster.set_clock(2, 60_000);
+    cluster.run_for(ms(3000));
+    cluster.kill(3);
+    for machine in [1, 2, 4, 5, 6] {
+        let now = cluster.true_time();
+        let call = capture(&mut cluster, machine, now + ms(10_000));
+        assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
+        let call = capture(&mut cluster, machine, now - ms(200));
+        assert_eq!(verdict(&mut cluster, call), DECLINED);
+    }
+    cluster.start(3);
     cluster.finish();
 }
 
@@ -301,6 +364,26 @@ fn a_fast_clock_source_that_is_cut_off_moves_no_timestamp() {
 #[test]
 fn a_fast_clock_source_that_hears_only_one_other_zone_moves_no_timestamp() {
     captures_after_a_fast_clock_source_has_lost(&[3, 6, 9, 12]);
+}
+
+/// Machine 4 hears no other zone, so its samples of their clocks run as fast as it does. Its calls still get votes.
+#[test]
+fn a_fast_clock_source_adds_nothing_to_the_tolerance() {
+    for (ahead, gain) in [(1900, 5), (1900, 30), (0, 70)] {
+        let mut cluster = zoned();
+        cluster.set_clock(4, ahead);
+        cluster.commit(4, &["k0"]);
+        let deaf = cluster.hold(|parcel| parcel.to.0 == 4 && parcel.from.0 % 3 != 1);
+        for _ in 0..2800 / (gain + 10) {
+            cluster.jump_clock_source(4, ms(gain));
+            cluster.append(4, &["k0"]);
+            cluster.run_for(ms(10));
+        }
+        cluster.lift(deaf);
+        cluster.commit(2, &["k0"]);
+        assert!(cluster.latest_answered() <= cluster.true_time() + ms(2000), "{ahead} ms, {gain} ms");
+        cluster.finish();
+    }
 }
 
 #[test]

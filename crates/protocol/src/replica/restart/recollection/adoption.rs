@@ -2,15 +2,13 @@
 
 use tessera_model::{GenerationId, NodeId};
 
-use super::{Answer, Recollection, decision_in, goes_by_tokens, owes_vote, ruling_in, vote_of};
+use super::{Answer, Recollection, decision_in, owes_vote, ruling_in, vote_of};
 use crate::context::Context;
-use crate::deadline;
 use crate::floor::Fence;
 use crate::format::attempt::{Decision, Ruling, Share, ShareId, Vote};
 use crate::replica::acceptor::{Acceptor, Voter};
 use crate::replica::group::Group;
 use crate::report::Event;
-use crate::trust::incarnation::Trust;
 use crate::trust::timestamp_cache::PriorTimestamps;
 
 impl Recollection {
@@ -38,7 +36,7 @@ impl Recollection {
             && !voter.acceptor.fence(id.generation).shuts_out(&share)
         {
             context.count(Event::VoteRecollected);
-            let vote = self.belated_vote(context, voter.group, voter.acceptor, &share);
+            let vote = self.belated_vote(voter.group, voter.acceptor, &share);
             voter.cast_belated(context, share, vote);
         }
         let stances = || stances.iter().map(|(_, stance)| stance);
@@ -54,7 +52,7 @@ impl Recollection {
 
     /// The lost vote may have completed the fast path, and recovery must find the same again (R4). So it is for
     /// the id if this replica, and every voter that has answered, has voted for that or may have.
-    fn belated_vote(&self, context: &Context, group: &Group, acceptor: &Acceptor, share: &Share) -> Vote {
+    fn belated_vote(&self, group: &Group, acceptor: &Acceptor, share: &Share) -> Vote {
         let (Self { prior_timestamps, heard, .. }, id) = (self, share.id);
         let (generation, time, stances) =
             (group.generation(id.generation), id.attempt.time, &heard.stances[&id]);
@@ -73,28 +71,13 @@ impl Recollection {
                 && vote_of(stances, node).is_none()
         };
         let is_for_id = allows_id(prior_timestamps) && heard.answers.iter().filter(counts).all(may_agree);
-        let is_late = decision_in(stances).is_none()
-            && deadline::objection(&context.clock, &share.body, time).is_some();
         if heard.fences.iter().any(shuts_out) {
             // A fence of its own may be lost too, and with that one have shown a holder that the attempt is invalid.
-            Vote::Abstention
-        } else if is_late && (!is_for_id || self.has_lost_nothing(context, group)) {
-            // No fast path binds it, and the only vote so far may be that of a slow clock.
             Vote::Abstention
         } else if is_for_id {
             Vote::For(time)
         } else {
             Vote::For(time.max(acceptor.highest_witnessed().next()))
         }
-    }
-
-    /// Whether its anchor or its token proves that the disk has every vote that was cast.
-    fn has_lost_nothing(&self, context: &Context, group: &Group) -> bool {
-        !self.is_overruled
-            && match self.trust() {
-                Trust::Whole => !context.node.token.demands_witnesses(),
-                Trust::Unproven => context.node.token.proves_disk() && goes_by_tokens(group),
-                Trust::Suspect => false,
-            }
     }
 }

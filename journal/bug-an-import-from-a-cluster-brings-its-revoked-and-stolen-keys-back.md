@@ -15,9 +15,16 @@ cannot decode.
 
 ## Fix
 
-**This is open,** and no fix has been tried. A move through a backup keeps the names. After an import, use a new
-authority, or revoke the names again.
+The command also reads the newest map that any member has, and stores the same note of settings as a backup does, before
+any row. A restore of an import takes only the revoked and removed names from it, so it still gets the usual settings.
 
-## Test
+A map from before format 7 cannot be decoded. Such a cluster could revoke no client, but could remove a node, so the
+command says that the new cluster needs a new authority. The same holds for an import of lines, which name nobody.
 
-The script, which is an expected failure.
+## Cost
+
+The import fails if no node gives its map. No format changed.
+
+## Tests
+
+The script, and `an_import_from_a_cluster_keeps_its_revoked_names` in `commands/revoked_clients.rs`.

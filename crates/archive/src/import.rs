@@ -11,7 +11,9 @@ use tessera_model::{Cell, CellView, ClusterId, Epoch, Key, NodeId, Row, Span, Ti
 use crate::format::block::{Digest, WriteView};
 use crate::format::name;
 use crate::read::sort::Sorter;
-use crate::{Archive, Error, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of};
+use crate::{
+    Archive, Error, NoteKind, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of,
+};
 
 /// A restore can end ranges only where parts end.
 const PART_BYTES: u64 = 32 << 20;
@@ -25,6 +27,7 @@ pub struct Import {
     newest: Timestamp,
     /// The last key, while all have come in order, as an export's do. None can then be a repeat.
     ascending: Option<Vec<u8>>,
+    settings: Option<(u64, Vec<u8>)>,
 }
 
 /// A row is sorted as an outcome whose UUID is its line, so that two with one key both come out, with their lines.
@@ -42,6 +45,7 @@ impl Import {
             digest: Digest::default(),
             newest: Timestamp(0),
             ascending: Some(Vec::new()),
+            settings: None,
         }
     }
 
@@ -58,6 +62,11 @@ impl Import {
             .push(WriteView { cell: CellView::Outcome(key, Uuid(u128::from(line).to_be_bytes())), ..write })
     }
 
+    /// The number and content of a note of settings. It is stored first, so that no row can be restored without it.
+    pub fn set_settings(&mut self, number: u64, content: Vec<u8>) {
+        self.settings = Some((number, content));
+    }
+
     /// Returns the time of the cut. It has no outcomes, so ids from before `now` count as expired in it.
     /// Nothing is stored if a key came twice. `progress` is told of each row that is written.
     pub fn finish(self, url: &str, now: Timestamp, mut progress: impl FnMut()) -> Result<Timestamp> {
@@ -69,6 +78,9 @@ impl Import {
             })?;
         }
         let archive = Archive::create(url, ClusterId(self.digest.sum as u64 | 1), (*self.options).clone())?;
+        if let Some((number, content)) = &self.settings {
+            archive.put_note(NoteKind::Settings, *number, content)?;
+        }
         let at = self.newest.next();
         let begin =
             |start| archive.part_writer(Origin { writer: WRITER, epoch: Epoch(0), map_hash: 0 }, start, at);
@@ -102,7 +114,7 @@ impl Import {
 }
 
 impl Archive {
-    /// Whether an import wrote it, so that no cluster stands behind it.
+    /// Whether an import wrote it, and no cluster.
     pub fn is_import(&self) -> Result<bool> {
         let listed = self.wait(self.bucket.list(name::BASES, "0"))?;
         Ok(listed.iter().filter_map(|it| name::parse(&it.name)).any(|name| name.writer == Some(WRITER)))

@@ -46,10 +46,9 @@ pub struct Restore {
     url: String,
     archive: Archive,
     at: Timestamp,
-    /// An import has none.
+    /// An import of lines has none. Of an import from a cluster, only the removed and revoked names count.
     archived: Option<ArchivedSettings>,
-    /// It has none, and is no import.
-    lacks_settings: bool,
+    is_import: bool,
 }
 
 impl Args {
@@ -64,11 +63,11 @@ impl Args {
             let archive = counts.watch(Archive::open(&url, access.options())?).clone();
             let (at, archived) =
                 (chosen.map_or_else(|| newest(&archive), Ok)?, ArchivedSettings::read(&archive)?);
-            let lacks_settings = archived.is_none() && !archive.is_import()?;
-            if archived.is_none() {
+            let is_import = archive.is_import()?;
+            if archived.is_none() || is_import {
                 note("the archive has no settings, as after an import, so the cluster gets the usual ones");
             }
-            Ok(Some(Restore { url, archive, at, archived, lacks_settings }))
+            Ok(Some(Restore { url, archive, at, archived, is_import }))
         });
         open.await
     }
@@ -76,7 +75,11 @@ impl Args {
 
 impl Restore {
     pub fn settings(&self) -> Option<&Settings> {
-        self.archived.as_ref().map(|archived| &archived.settings)
+        self.inherited().map(|archived| &archived.settings)
+    }
+
+    fn inherited(&self) -> Option<&ArchivedSettings> {
+        self.archived.as_ref().filter(|_| !self.is_import)
     }
 
     /// The cluster that an earlier run has founded, if there is one. Fails if a node has any other.
@@ -144,7 +147,8 @@ impl Restore {
 
     /// The clients that it shuts out.
     fn revoked(&self, draft: &Map) -> Result<Revoked> {
-        if self.lacks_settings && certificate::tls().is_some() && !draft.settings().development {
+        let lacks_settings = self.archived.is_none() && !self.is_import;
+        if lacks_settings && certificate::tls().is_some() && !draft.settings().development {
             return Err(Exit::Refused.because(LoadError::RevokedUnknown.to_string()));
         }
         let archived = self.archived.as_ref().filter(|_| !draft.settings().development);
@@ -168,7 +172,7 @@ impl Restore {
         let layout = draft(founders)?;
         let (removals, revoked) = (self.removals(&layout)?, self.revoked(&layout)?);
         let cut = load::load(self, &layout, founders, patience).await?;
-        let verifies = self.archived.as_ref().map_or(layout.verifies_all_writes(), |it| it.verify_all_writes);
+        let verifies = self.inherited().map_or(layout.verifies_all_writes(), |it| it.verify_all_writes);
         Ok(draft(founders)?.restoring(cut, removals).revoking(revoked).verifying_all_writes(verifies))
     }
 
@@ -178,7 +182,7 @@ impl Restore {
         let plans = plans.await?;
         // An import's horizon is the time on its machine, which may have been behind that of the last payments.
         // Versions that are further ahead than the founders' clocks can be come from a jump, and would expire all new ids.
-        let imported = (self.archived.is_none() && at <= time::now() + CLOCK_TOLERANCE).then_some(at);
+        let imported = (self.inherited().is_none() && at <= time::now() + CLOCK_TOLERANCE).then_some(at);
         let horizon = plans.iter().map(|plan| plan.horizon).chain(imported).max().unwrap_or_default();
         if horizon > time::now() + CLOCK_TOLERANCE {
             return Err(Exit::Refused.because(format!(

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tessera_archive::{Archive, NoteKind};
+use tessera_archive::{Archive, Import, NoteKind};
 use tessera_map::{Map, Revoked, Settings};
 use tessera_model::Epoch;
 
@@ -30,7 +30,7 @@ pub struct ArchivedSettings {
 }
 
 impl ArchivedSettings {
-    /// The newest, whatever time is restored, so that no removed node comes back. An import has none.
+    /// The newest, whatever time is restored, so that no removed node comes back. An import of lines has none.
     pub fn read(archive: &Archive) -> tessera_archive::Result<Option<Self>> {
         Ok(Self::read_after(archive, None)?.map(|(_, settings)| settings))
     }
@@ -42,6 +42,11 @@ impl ArchivedSettings {
             read => read?.and_then(|settings| settings.tick_ms),
         };
         Ok(tick_ms.map_or(archive.tick(), |ms| Duration::from_millis(ms.into())))
+    }
+
+    /// Has an import from the cluster of this map keep them too.
+    pub fn add_to(import: &mut Import, map: &Map) {
+        import.set_settings(note_number(map), encode(None, map));
     }
 
     /// `None` if that is unknown, since the archive's cluster has yet to store its settings, or they have gone.
@@ -79,13 +84,14 @@ impl SettingsNote {
     /// Fails if the archive knows of more removals than this map. Brings its note up to date if the map is newer.
     pub fn check(&mut self, archive: &Archive, map: &Map) -> Result<(), ShippingError> {
         if self.content.0 != map.epoch() {
-            let (_, earlier) = std::mem::replace(&mut self.content, (map.epoch(), encode(archive, map)));
+            let (_, earlier) =
+                std::mem::replace(&mut self.content, (map.epoch(), encode(Some(archive), map)));
             self.checked_at.take_if(|_| earlier != self.content.1);
         }
         if self.checked_at.is_some_and(|at| at.elapsed() < CHECKED_EVERY) {
             return Ok(());
         }
-        let (began, number) = (Instant::now(), map.removals() << EPOCH_BITS | map.epoch().0);
+        let (began, number) = (Instant::now(), note_number(map));
         match archive.notes(NoteKind::Settings)?.pop() {
             Some(note) if note.number >> EPOCH_BITS > map.removals() => {
                 return Err(ShippingError::MissedRemoval);
@@ -101,9 +107,16 @@ impl SettingsNote {
     }
 }
 
-fn encode(archive: &Archive, map: &Map) -> Vec<u8> {
+fn note_number(map: &Map) -> u64 {
+    map.removals() << EPOCH_BITS | map.epoch().0
+}
+
+fn encode(archive: Option<&Archive>, map: &Map) -> Vec<u8> {
     let (settings, removed_names) = (map.settings().clone(), map.removed_names().map(String::from).collect());
-    let tick = map.archive().map(|set| set.destination.tick).filter(|&tick| tick != archive.tick());
+    let tick = map
+        .archive()
+        .map(|set| set.destination.tick)
+        .filter(|&tick| archive.is_some_and(|it| it.tick() != tick));
     let kept = ArchivedSettings {
         settings,
         verify_all_writes: map.verifies_all_writes(),

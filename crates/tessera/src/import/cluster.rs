@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tessera_api::{decode_map, pb};
 use tessera_archive::Import;
 use tessera_client::{Client, Entry, Options, Pages, Range, Scan};
 use tessera_model::{ClusterId, Version};
+use tessera_node::ArchivedSettings;
 use tokio::runtime::Handle;
 
 use crate::backup::Counts;
 use crate::certificate;
+use crate::cluster::{Cluster, PATIENCE, ask_each};
 use crate::data::failure;
 use crate::exit::Exit;
 use crate::output::{escape, note};
@@ -33,6 +36,7 @@ pub fn read(
     let options = Options { timeout, slow, tls, cluster, ..Options::default() };
     let client = Handle::current().block_on(Client::connect_with(addresses, options));
     let client = client.map_err(|error| failure(error, cluster))?;
+    let source = Handle::current().block_on(open(addresses))?;
     let (routing, hasher) = (client.routing(), RandomState::new());
     let unquiet = |sign| {
         Exit::Refused.because(format!("{sign}; stop all writers, and run this again. Nothing was written"))
@@ -48,13 +52,35 @@ pub fn read(
         counts.add_input();
         Ok(())
     })?;
-    match first.iter().zip(&second).position(|(first, second)| first != second) {
-        Some(index) => Err(unquiet(format!(
-            "the range from \"{}\" changed while it was read",
-            escape(&routing.ranges[index].start)
-        ))),
-        None => Ok(()),
+    if let Some(index) = first.iter().zip(&second).position(|(first, second)| first != second) {
+        let start = escape(&routing.ranges[index].start);
+        return Err(unquiet(format!("the range from \"{start}\" changed while it was read")));
     }
+    if let Some(mut source) = source {
+        Handle::current().block_on(source.catch_up());
+        ArchivedSettings::add_to(import, &source.map);
+    }
+    Ok(())
+}
+
+/// The map says who is shut out. `None` if it is of a build from before format 7, which could revoke no client.
+async fn open(addresses: &[String]) -> Result<Option<Cluster>> {
+    let error = match Cluster::open(addresses).await {
+        Ok(cluster) => return Ok(Some(cluster)),
+        Err(error) => error,
+    };
+    let answers = ask_each(addresses, PATIENCE, async |admin| {
+        let newest = admin.identify(pb::IdentifyRequest::default()).await?.into_inner().newest_version;
+        let status = admin.status(pb::StatusRequest::default()).await?;
+        Ok(status.map(|status| newest == 0 && decode_map(&status.map).is_err()))
+    });
+    if !answers.await.into_iter().flatten().any(|is_old| is_old) {
+        return Err(error);
+    }
+    if certificate::tls().is_some() {
+        note("this cluster is too old to tell which nodes it has removed; give the new one a new authority");
+    }
+    Ok(None)
 }
 
 /// Returns the sum of the hashes of each range's rows.

@@ -155,8 +155,22 @@ async fn the_archive_tells_the_feed_s_server_and_a_restored_cluster() {
     follow("admin", &address).next().await.unwrap();
     let (_later_server, address) = serve(&line);
     assert_denied(follow("wallet", &address).next().await);
+    assert_a_restore_refuses_alice_and_wallet(&dev, &folder);
+}
 
-    let port = free_ports();
+#[test]
+fn an_import_from_a_cluster_keeps_its_revoked_names() {
+    let (dev, folder) = (start(), TempDir::new().unwrap());
+    dev.run("cert revoke alice").succeeds();
+    dev.run("cert revoke wallet").succeeds();
+    let (address, root) = (dev.address(), folder.path().display());
+    dev.run(&format!("import --from-cluster {address} --to file://{root}/archive")).succeeds();
+    assert_a_restore_refuses_alice_and_wallet(&dev, &folder);
+}
+
+fn assert_a_restore_refuses_alice_and_wallet(dev: &Dev, folder: &TempDir) {
+    let (root, certs) = (folder.path().display(), |holder: &str| dev.certs(holder).display().to_string());
+    let (url, port) = (format!("file://{root}/archive"), free_ports());
     let addresses = [0, 3, 6].map(|offset| format!("127.0.0.1:{}", port + offset));
     let _founders = Vec::from_iter(["m1", "m2", "m3"].iter().zip(&addresses).map(|(name, address)| {
         dev.certify(&format!("node {name} --host 127.0.0.1"));

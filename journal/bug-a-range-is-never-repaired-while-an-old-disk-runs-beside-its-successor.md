@@ -17,8 +17,13 @@ return](bug-a-disk-can-never-come-back-once-its-node-has-rejoined-at-a-new-addre
 
 ## Fix
 
-**This is open,** and no fix has been tried. The repair goes on once the successor is stopped.
+A lost member counts as up if it may run beside its successor, and answers. The planner used to go only by how long a
+member had been lost. `status` shares that code, and so names no false obstacle. The dead disk is replaced first.
 
-## Test
+## Cost
 
-The script, which is an expected failure.
+None. No format changed.
+
+## Tests
+
+The script, and `a_disk_that_runs_beside_its_successor_makes_a_majority_for_repairs` in `placement/needed_disks.rs`.

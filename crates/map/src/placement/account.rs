@@ -16,7 +16,7 @@ const EASY_BUSYNESS: f64 = 0.4;
 pub(super) struct Account<'a> {
     pub member: &'a Member,
     pub zone: Zone,
-    /// Neither lost nor known to be down.
+    /// It is not known to be down. If it is lost, it has come back beside its successor.
     pub up: bool,
     /// It has been down for so long that the autopilot replaces its replicas.
     pub given_up: bool,

@@ -85,7 +85,12 @@ impl<'a> Ledger<'a> {
             Account {
                 member,
                 zone: zones.add(&member.profile.zone, member.standing.stays() && !given_up),
-                up: !lost && !down && member.health == Health::Up,
+                up: !down
+                    && if lost {
+                        map.may_run_beside_successor(member.id)
+                    } else {
+                        member.health == Health::Up
+                    },
                 given_up,
                 load: map.census().load(member.id),
                 share: Share::default(),

@@ -1,7 +1,7 @@
 //! No change but a forced one ends the return of a disk that a range needs.
 
 use fastrand::Rng;
-use tessera_map::{Change, ClusterVersion, Map, Refusal};
+use tessera_map::{Change, ClusterVersion, Map, Refusal, placement};
 use tessera_model::NodeId;
 
 use crate::cluster::{Cluster, candidate};
@@ -32,6 +32,23 @@ fn a_disk_keeps_its_right_when_its_node_joins_at_a_new_address() {
     assert!(cluster.map.rejoin_right(LOST).unwrap().condemned.is_some());
     assert_eq!(cluster.map.rejoin_right(LOST).unwrap().replacement, None, "both can run at once");
     assert_eq!(cluster.map.draft([&join(&cluster.map, "n3", "n3:1")]).1, [Err(Refusal::Outdated)]);
+}
+
+#[test]
+fn a_disk_that_runs_beside_its_successor_makes_a_majority_for_repairs() {
+    let mut cluster = Cluster::found(3, 3, 1, 3);
+    cluster.make(Change::Condemn(LOST));
+    cluster.make(join(&cluster.map, "n3", "elsewhere:1"));
+    cluster.make(Change::Disown(DEAD));
+    cluster.wipe(DEAD);
+    let leavers = |down: &[NodeId]| -> Vec<_> {
+        let plan = placement::plan(&cluster.map, &|node| down.contains(&node));
+        plan.iter()
+            .filter_map(|change| if let Change::Move { from, .. } = change { *from } else { None })
+            .collect()
+    };
+    assert_eq!(leavers(&[DEAD, LOST]), []);
+    assert_eq!(leavers(&[DEAD]), [DEAD, DEAD], "the dead disk leaves both ranges first");
 }
 
 #[test]

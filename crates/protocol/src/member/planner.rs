@@ -192,8 +192,10 @@ impl Member {
         let since = |id| self.planner.lost_since.get(&id).copied().unwrap_or(now);
         self.planner.lost_since = lost.map(|member| (member.id, since(member.id))).collect();
         let is_down = |node| match self.planner.lost_since.get(&node) {
-            Some(&since) => now - since >= context.timing.lost_member_patience(),
-            None => context.is_down(node),
+            Some(&since) if !map.may_run_beside_successor(node) => {
+                now - since >= context.timing.lost_member_patience()
+            }
+            _ => context.is_down(node),
         };
         let mut changes = placement::plan(&map, &is_down);
 

@@ -15,14 +15,20 @@ has no hook for anything else.
 
 ## Fix
 
-**This is open,** and no fix has been tried in code. Until it is closed, give feed servers hosts that no node has.
+gRPC speaks plain HTTP/2 to a proxy within the process, which does the TLS with Python's `ssl`, and checks the role before
+it passes a byte on. The proxy listens on the loopback address, and serves only a caller that has a connection's random
+secret. Feeds take the same way.
+
+## Cost
+
+Each connection under TLS has a thread, and its bytes pass through Python. COST
 
 ## Fixes that were not taken
 
 A handshake beforehand through `ssl` says nothing of the connection that gRPC makes afterwards. Pinning the certificate
 that it showed would, but fails behind a balancer. A name that only nodes' certificates have would need all of them to
-be issued anew. That leaves a relay within the process, which would do the TLS itself.
+be issued anew.
 
 ## Test
 
-The script, which is an expected failure.
+The script, and `conformance/test_roles.py`, which puts each language's client and feed before a server of another role.

@@ -201,7 +201,7 @@ class Call:
         keeps_aborting = code is StatusCode.ABORTED and link in self._failures
         if code not in HARMLESS or code is StatusCode.NOT_FOUND or keeps_aborting:
             link.shun()
-        self._cause = f"{link.address}: {message}"
+        self._cause = link.explain(message)
         self._failures[link] = self._failures.get(link, 0) + 1
         failures = sum(self._failures.values())
         self._free = failures == 1 and not self._open and code is not StatusCode.RESOURCE_EXHAUSTED

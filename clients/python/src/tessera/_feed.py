@@ -15,9 +15,10 @@ import grpc
 
 from ._errors import NotApplied, Rejected
 from ._forks import forks
-from ._link import CHANNEL_OPTIONS, is_refused, read_certificates
+from ._link import CHANNEL_OPTIONS, is_refused
 from ._receipt import Verdict
 from ._transaction import Data, RequestId, encode
+from ._tunnel import Options, Tunnel
 from ._wire import tessera_pb2 as pb
 
 FOLLOW = "/tessera.v1.Feed/Follow"
@@ -82,6 +83,7 @@ class Feed:
             after=after, since_unix_ns=since, prefixes=wanted, part=part, parts=parts
         )
         self._certs, self._timeout = Path(certs) if certs else None, timeout
+        self._tunnel: Tunnel | None = None
         self._failed_at: float | None = None
         self._ping_timeout, self._heard_at = PING_TIMEOUT_MIN, 0.0
 
@@ -89,12 +91,7 @@ class Feed:
         forks.check()
         with forks.held_back(is_endless=True):
             while True:
-                address, tls = self._addresses[0], self._credentials()
-                with (
-                    grpc.secure_channel(address, tls, self._options())
-                    if tls
-                    else grpc.insecure_channel(address, self._options()) as channel
-                ):
+                with grpc.insecure_channel(*self._channel()) as channel:
                     follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
                     try:
                         yield from map(self._read, follow(self._request.SerializeToString()))
@@ -107,12 +104,7 @@ class Feed:
         forks.check()
         with forks.held_back(is_endless=True):
             while True:
-                address, tls = self._addresses[0], self._credentials()
-                async with (
-                    grpc.aio.secure_channel(address, tls, self._options())
-                    if tls
-                    else grpc.aio.insecure_channel(address, self._options()) as channel
-                ):
+                async with grpc.aio.insecure_channel(*self._channel()) as channel:
                     follow: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
                     try:
                         async for message in follow(self._request.SerializeToString()):
@@ -122,7 +114,7 @@ class Feed:
                         self._fail(error)
                 await asyncio.sleep(REDIAL_PAUSE)
 
-    def _options(self) -> list[tuple[str, int]]:
+    def _channel(self) -> tuple[str, list[tuple[str, int | str]]]:
         """A consumer sends nothing but pings, and without them it would wait for a silent server for ever."""
         self._heard_at = time.monotonic()
         own = {
@@ -130,10 +122,11 @@ class Feed:
             "grpc.keepalive_timeout_ms": 1000 * self._ping_timeout,
             "grpc.http2.ping_timeout_ms": 1000 * self._ping_timeout,
         }
-        return list((dict(CHANNEL_OPTIONS) | own).items())
-
-    def _credentials(self) -> grpc.ChannelCredentials | None:
-        return grpc.ssl_channel_credentials(*read_certificates(self._certs)) if self._certs else None
+        options: Options = {**dict(CHANNEL_OPTIONS), **own}
+        if self._certs is None:
+            return self._addresses[0], list(options.items())
+        self._tunnel = Tunnel(self._addresses[0], self._certs, "feed", "node")
+        return self._tunnel.channel(options)
 
     def _read(self, message: bytes) -> FeedBatch:
         told = pb.FeedBatch.FromString(message)
@@ -153,7 +146,7 @@ class Feed:
         if time.monotonic() - self._heard_at >= self._ping_timeout:
             # gRPC does not show the bytes that arrive, and a ping's answer may have waited behind a large batch.
             self._ping_timeout = min(PING_TIMEOUT_MAX, 2 * self._ping_timeout)
-        self._pass_over(reason)
+        self._pass_over((self._tunnel and self._tunnel.failure) or reason)
 
     def _pass_over(self, reason: str) -> None:
         self._addresses.rotate(-1)

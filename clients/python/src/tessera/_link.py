@@ -8,6 +8,7 @@ need not run it while it hears its peers, so probes add nothing to a busy one.
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -20,6 +21,7 @@ from ._batch import Batcher, Failure
 from ._forks import forks
 from ._transaction import Transaction, seal
 from ._trials import Trials
+from ._tunnel import Tunnel
 
 TRANSACT = "/tessera.v1.Store/Transact"
 TRANSACT_STREAM = "/tessera.v1.Store/TransactStream"
@@ -61,12 +63,6 @@ CHANNEL_OPTIONS = (
 )
 
 Sending: TypeAlias = "grpc.Future[bytes] | asyncio.Future[bytes]"
-Certificates: TypeAlias = tuple[bytes, bytes, bytes]
-
-
-def read_certificates(folder: Path) -> Certificates:
-    authorities, key, chain = ((folder / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
-    return authorities, key, chain
 
 
 def is_refused(call: grpc.Call) -> bool:
@@ -106,7 +102,7 @@ class Link:
         self._defeats = 0
         self._checked_at = 0.0
         self._certs, self._cluster = certs, cluster
-        self._certificates = read_certificates(certs) if certs else None
+        self._tunnel = Tunnel(address, certs, "node") if certs else None
         self._channel = self._dial()
         self._batcher = Batcher()
         self._lock = Lock()
@@ -139,6 +135,10 @@ class Link:
             raise
         sending.add_done_callback(ended)
         return sending
+
+    def explain(self, message: str) -> str:
+        """The cause of a failure for which gRPC gave this message."""
+        return f"{self.address}: {(self._tunnel and self._tunnel.failure) or message}"
 
     def shun(self) -> None:
         with self._lock:
@@ -216,19 +216,14 @@ class Link:
 
     def _renew(self) -> None:
         """A connection outlives its certificate, so the folder is read again only when there is trouble."""
-        try:
-            certificates = read_certificates(self._certs) if self._certs else None
-        except OSError:
-            return
-        if certificates != self._certificates:
-            self._certificates = certificates
-            self._channel = self._dial()
-            self.renewed_at = time.monotonic()
+        with contextlib.suppress(OSError):
+            if self._certs and self._tunnel and self._tunnel.is_outdated():
+                self._tunnel = Tunnel(self.address, self._certs, "node")
+                self._channel = self._dial()
+                self.renewed_at = time.monotonic()
 
     @forks.held_back()
     def _dial(self) -> grpc.Channel:
-        if self._certificates is None:
+        if self._tunnel is None:
             return grpc.insecure_channel(self.address, CHANNEL_OPTIONS)
-        return grpc.secure_channel(
-            self.address, grpc.ssl_channel_credentials(*self._certificates), CHANNEL_OPTIONS
-        )
+        return grpc.insecure_channel(*self._tunnel.channel(dict(CHANNEL_OPTIONS)))

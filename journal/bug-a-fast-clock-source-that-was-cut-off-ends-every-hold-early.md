@@ -15,4 +15,4 @@ Samples of that age are dropped when another zone is heard again, and whenever a
 
 **Tests.** `a_fast_clock_source_that_is_cut_off_moves_no_timestamp` and `a_fast_clock_source_that_hears_only_one_other_zone_moves_no_timestamp` in `schedules/deadlines.rs`, the mutants `clock-adrift` and `clock-old-samples`, and the script of this name in `testing/reproductions/clocks`.
 
-**What is left.** The timestamps can keep what the source gains in those three seconds. Of only two hosts, one must be able to serve alone, and nothing can check its clock meanwhile.
+**What was left.** The timestamps could [keep what the source gained](bug-a-fast-clock-source-adds-to-the-tolerance.md) in those three seconds.

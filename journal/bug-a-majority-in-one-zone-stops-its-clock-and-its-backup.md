@@ -20,7 +20,7 @@ That rule applies only if the other zones have enough nodes for a majority of a 
 ## Cost
 
 In such a zone, a clock source that runs fast is not bounded while the others are silent. A majority that was moved into
-one zone by hand still meets the bug.
+one zone [still met the bug](bug-a-repair-into-one-zone-stops-the-clock-and-the-backup.md).
 
 ## Test
 

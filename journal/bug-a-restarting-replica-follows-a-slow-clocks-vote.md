@@ -14,6 +14,4 @@
 
 **Tests.** `a_replica_that_restarts_does_not_follow_a_slow_clocks_vote` and `a_lost_vote_is_cast_again_after_the_deadline` in `schedules/deadlines.rs`, with the mutants `deadline-recollected`, `deadline-undoes-a-vote` and `deadline-trusted-disk`. On real processes, `clocks/a-restarted-replica-votes-for-a-payment-whose-deadline-is-past.py`.
 
-**What is left.** A replica whose disk is unproven cannot tell a late attempt that only a slow clock voted for from a timely one whose vote it has lost. The second may have been confirmed, so it votes. That takes a slow clock at one replica, and both others without a vote or an answer to the contrary, as after a power cut of both.
-`replicas_that_lose_power_do_not_follow_a_slow_clocks_vote` is expected to fail, and the seeds count such cases as `excused-late-commits`.
-The journal does not tell a trusted disk from a proven one. So a disk that has really lost votes, is trusted by an operator, and restarts once more before it has recollected, abstains as a whole one does.
+**What was left.** A replica whose disk is unproven still had to follow the vote. [The fix for that](bug-replicas-that-lose-power-follow-a-slow-clocks-vote.md) has replaced this one and its mutants.

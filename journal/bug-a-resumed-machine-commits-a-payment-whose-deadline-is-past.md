@@ -17,3 +17,5 @@ One right clock in the quorum is enough. Also, samples lapse when the wall clock
 
 **Two holes in the first fix** were found by a second reading. A request with a deadline and no key asked no replica, so a machine on which both clocks had stood still called it met. It now goes to the first range, which must be up for it.
 The other hole was [a replica that restarts](bug-a-restarting-replica-follows-a-slow-clocks-vote.md). The test of the first is `a_deadline_without_a_key_is_not_left_to_a_machine_that_stood_still`.
+
+**Since then,** [a check by the coordinator](bug-replicas-that-lose-power-follow-a-slow-clocks-vote.md) has replaced that of the replicas.

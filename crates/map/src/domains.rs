@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
-use tessera_model::Timestamp;
+use tessera_model::{NodeId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Map, Profile};
+use crate::{Map, Profile, majority};
 
 /// Names one failure domain.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +18,14 @@ pub enum Unit {
     Zone,
     Host,
     Node,
+}
+
+/// Whom a node must hear, at the least, to commit in some data range.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Needs {
+    Nobody,
+    OwnDomain,
+    AnotherDomain,
 }
 
 impl Unit {
@@ -36,6 +44,19 @@ impl Unit {
     pub fn occurs(self, count: usize, map: &Map) -> bool {
         let mut domains = BTreeSet::new();
         map.members().any(|member| domains.insert(self.domain(&member.profile)) && domains.len() == count)
+    }
+
+    pub fn needs_of(self, node: NodeId, map: &Map) -> Needs {
+        let own = map.member(node).map(|member| self.domain(&member.profile));
+        let inside = map.members().filter(|member| Some(self.domain(&member.profile)) == own);
+        let inside = BTreeSet::from_iter(inside.map(|member| member.id));
+        let moving = map.moving().filter(|range| !range.is_system()).map(|range| range.replicas());
+        let needs = map.census().sets.keys().chain(moving).map(|set| match &set[..] {
+            [only] if *only == node => Needs::Nobody,
+            _ if majority(set, |node| inside.contains(&node)) => Needs::OwnDomain,
+            _ => Needs::AnotherDomain,
+        });
+        needs.min().unwrap_or(Needs::Nobody)
     }
 
     pub fn domain(self, Profile { name, zone, peer_address, .. }: &Profile) -> Domain {

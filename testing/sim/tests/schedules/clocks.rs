@@ -265,7 +265,8 @@ fn a_coordinator_that_was_briefly_away_gets_no_vote_for_an_expired_id() {
     plan.settings.retention = ms(800);
     let mut cluster = Script::with(plan);
     let payment = pay(&mut cluster, 5, &["k0"]);
-    let silence = cluster.isolate(&[5]);
+    // Its companions tell it the time, but have no newer map either.
+    let silence = cluster.isolate(&[4, 5, 6, 7]);
     keep_busy(&mut cluster, 1, "k0b", ms(2700));
     cluster.lift(silence);
     let deaf = cluster.hold(|parcel| parcel.to.0 == 5);

@@ -13,7 +13,11 @@ const DECLINED: Result<Verdict, Failure> = Ok(Verdict::GuardFailed(0));
 
 /// Twelve machines in three zones, of which the first is 1, 4, 7 and 10.
 fn zoned() -> Script {
-    let mut cluster = Script::with(Plan { zones: 3, ..plan(&[&[1, 2, 3]]) });
+    zoned_on(&[1, 2, 3])
+}
+
+fn zoned_on(replicas: &[u32]) -> Script {
+    let mut cluster = Script::with(Plan { zones: 3, ..plan(&[replicas]) });
     cluster.commit(1, &["k0"]);
     cluster.run_for(FORGETTING);
     cluster
@@ -158,7 +162,7 @@ fn a_lost_vote_is_cast_again_after_the_deadline() {
         let until = cluster.true_time() + ms(300);
         let fast_paths = cluster.count(Event::FastPath);
         let call = capture(&mut cluster, 4, until);
-        cluster.run_for(ms(1));
+        cluster.run_for(ms(2));
         assert_eq!(cluster.count(Event::FastPath), fast_paths + 1);
         (1..=4).for_each(|machine| cluster.crash(machine));
         cluster.lift(untold);
@@ -341,8 +345,7 @@ fn run_fast(cluster: &mut Script) {
 }
 
 /// Its old samples of those that it no longer hears run as fast as it does.
-fn captures_after_a_fast_clock_source_has_lost(unheard: &[u32]) {
-    let mut cluster = zoned();
+fn captures_after_a_fast_clock_source_has_lost(mut cluster: Script, unheard: &[u32]) {
     cluster.jump_clock_source(1, ms(2500));
     cluster.commit(1, &["k0"]);
     cluster.run_for(ms(3000));
@@ -358,12 +361,19 @@ fn captures_after_a_fast_clock_source_has_lost(unheard: &[u32]) {
 
 #[test]
 fn a_fast_clock_source_that_is_cut_off_moves_no_timestamp() {
-    captures_after_a_fast_clock_source_has_lost(&Vec::from_iter(2..=12));
+    captures_after_a_fast_clock_source_has_lost(zoned(), &Vec::from_iter(2..=12));
+}
+
+#[test]
+fn a_fast_clock_source_moves_no_timestamp_though_its_zone_could_serve_alone() {
+    for unheard in [Vec::from_iter(2..=12), Vec::from_iter((2..=12).filter(|machine| machine % 3 != 1))] {
+        captures_after_a_fast_clock_source_has_lost(zoned_on(&[1, 2, 4]), &unheard);
+    }
 }
 
 #[test]
 fn a_fast_clock_source_that_hears_only_one_other_zone_moves_no_timestamp() {
-    captures_after_a_fast_clock_source_has_lost(&[3, 6, 9, 12]);
+    captures_after_a_fast_clock_source_has_lost(zoned(), &[3, 6, 9, 12]);
 }
 
 /// Machine 4 hears no other zone, so its samples of their clocks run as fast as it does. Its calls still get votes.
@@ -383,6 +393,18 @@ fn a_fast_clock_source_adds_nothing_to_the_tolerance() {
         cluster.commit(2, &["k0"]);
         assert!(cluster.latest_answered() <= cluster.true_time() + ms(2000), "{ahead} ms, {gain} ms");
         cluster.finish();
+    }
+}
+
+/// The other zones have nodes enough for a majority, but no longer the replicas.
+#[test]
+fn a_zone_that_was_given_a_majority_keeps_its_time() {
+    let mut cluster = zoned_on(&[1, 2, 4]);
+    (1..=12).filter(|machine| machine % 3 != 1).for_each(|machine| cluster.kill(machine));
+    cluster.run_for(ms(20_000));
+    for machine in [1, 7] {
+        cluster.commit(machine, &["k0"]);
+        assert!(cluster.latest_answered() + ms(100) > cluster.true_time());
     }
 }
 

@@ -53,6 +53,19 @@ fn the_archive_goes_on_after_all_clocks_were_ahead() {
     writes_reach_the_archive(cluster);
 }
 
+#[test]
+fn the_archive_goes_on_after_a_zone_that_serves_alone_has_stood_still() {
+    let mut cluster = backed_up(Plan { zones: 3, ..plan(&[&[1, 2, 4], &[1, 3, 7]]) });
+    (1..=12).filter(|machine| machine % 3 != 1).for_each(|machine| cluster.kill(machine));
+    for machine in [1, 4, 7, 10] {
+        cluster.suspend(machine, ms(2000), false);
+        cluster.run_for(ms(4000));
+    }
+    let written = write(&mut cluster);
+    cluster.run_for(TICK * 20);
+    assert!(cluster.archived_until() > Some(written));
+}
+
 /// `C2-lead-untold`.
 #[test]
 fn holders_that_have_seen_no_leading_timestamp_are_told_of_them() {

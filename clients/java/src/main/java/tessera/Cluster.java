@@ -55,7 +55,7 @@ final class Cluster {
 
   private Cluster(List<String> seeds, Options options, Dialer.Resolver resolver) {
     this.seeds = seeds;
-    dialer = Dialer.start(options, resolver);
+    dialer = Dialer.start(options, resolver, "node");
     loop = dialer.loop();
     pace = new Pace(options.slow);
     timeout = options.timeout;

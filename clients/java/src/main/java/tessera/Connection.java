@@ -191,9 +191,7 @@ final class Connection {
 
     @Override
     public void onReady() {
-      if (dialling.contains(this) && !Certificates.hasRole(call.getAttributes(), "node")) {
-        dialFailed(this, Failure.unknown("its certificate is not a node's"));
-      } else if (dialling.remove(this)) {
+      if (dialling.remove(this)) {
         stopDialling();
         chosen = this;
       }

@@ -68,9 +68,12 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
     }
   }
 
-  /** Starts the event loop, which the caller must shut down. */
-  static Dialer start(Options options, Resolver resolver) {
-    Certificates certificates = options.certs == null ? null : new Certificates(options.certs);
+  /**
+   * Starts the event loop, which the caller must shut down. A server must have one of the roles.
+   */
+  static Dialer start(Options options, Resolver resolver, String... roles) {
+    Certificates certificates =
+        options.certs == null ? null : new Certificates(options.certs, roles);
     EventLoop loop = new NioEventLoopGroup(1, new DefaultThreadFactory("tessera", true)).next();
     return new Dialer(loop, resolver, certificates);
   }

@@ -40,7 +40,7 @@ public final class Feed implements Iterable<FeedBatch>, AutoCloseable {
     this.addresses = Iterators.cycle(Addresses.parse(addresses));
     request = options.request.clone();
     timeout = options.connection.timeout;
-    dialer = Dialer.start(options.connection, Dialer::lookUpAnew);
+    dialer = Dialer.start(options.connection, Dialer::lookUpAnew, "feed", "node");
   }
 
   /**

@@ -1,0 +1,102 @@
+package tessera;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/**
+ * Ends the handshake with a server that has none of these roles. This comes on top of the usual
+ * checks, since a company's authority certifies other servers too.
+ */
+final class RoleCheck extends X509ExtendedTrustManager {
+  private final X509ExtendedTrustManager usual;
+  private final List<String> roles;
+
+  RoleCheck(Path authorities, List<String> roles) throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    try (InputStream file = Files.newInputStream(authorities)) {
+      for (Certificate root : CertificateFactory.getInstance("X.509").generateCertificates(file)) {
+        store.setCertificateEntry(String.valueOf(store.size()), root);
+      }
+    }
+    if (store.size() == 0) {
+      throw new CertificateException(authorities + " holds no certificate");
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(store);
+    this.usual = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+    this.roles = roles;
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
+      throws CertificateException {
+    usual.checkServerTrusted(chain, kind, engine);
+    if (!hasRole(chain[0])) {
+      throw new CertificateException("its certificate is not a " + roles.get(0) + "'s");
+    }
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String kind, Socket socket)
+      throws CertificateException {
+    throw unused();
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String kind) throws CertificateException {
+    throw unused();
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
+      throws CertificateException {
+    throw unused();
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String kind, Socket socket)
+      throws CertificateException {
+    throw unused();
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String kind) throws CertificateException {
+    throw unused();
+  }
+
+  @Override
+  public X509Certificate[] getAcceptedIssuers() {
+    return usual.getAcceptedIssuers();
+  }
+
+  private boolean hasRole(X509Certificate certificate) throws CertificateException {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .map(part -> part.toAttributes().get("OU"))
+              .anyMatch(units -> units != null && roles.stream().anyMatch(units::contains));
+    } catch (InvalidNameException e) {
+      throw new CertificateException(e);
+    }
+  }
+
+  private static CertificateException unused() {
+    return new CertificateException("only a server is checked, and only through an engine");
+  }
+}

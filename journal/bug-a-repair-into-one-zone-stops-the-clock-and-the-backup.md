@@ -10,4 +10,4 @@
 
 **Cost.** [Nothing checks](what-no-clock-can-tell.md) such a zone as a whole while all others are silent. Each epoch takes a pass over the members and the replica sets.
 
-**Tests.** `a_zone_that_was_given_a_majority_keeps_its_time` in `schedules/deadlines.rs`, with the mutant `clock-lone-majority`, and the script of this name in `testing/reproductions/clocks`.
+**Tests.** `a_zone_that_was_given_a_majority_keeps_its_time` in `schedules/deadlines.rs`, with the mutant `clock-lone-majority`, and the script of this name in `testing/reproductions/clocks`. Another independent test found the same with a drained node, in `a-drained-node-stops-the-clock-of-a-majority-in-one-zone.py`.

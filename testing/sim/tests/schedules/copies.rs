@@ -263,6 +263,21 @@ fn a_drain_ends_although_its_range_grows_five_times_as_fast_as_the_rate_limit() 
     assert_eq!(cluster.count(Event::CopyOutrun), 1);
 }
 
+/// A voter whose copy is outrun waits for as long as that took.
+#[test]
+fn a_voter_copies_again_soon_although_its_clock_source_jumped_during_a_copy() {
+    let mut cluster = loaded(|plan| (plan.limits.backlog_bytes, plan.settings.autopilot.repair) = (0, false));
+    cluster.kill(3);
+    overwrite(&mut cluster, ROWS);
+    cluster.run_for(FORGETTING * 3);
+    cluster.start(3);
+    cluster.run_until(|cluster| replica(cluster, 3).is_some_and(|it| it.copy.is_some_and(|it| it.bytes > 0)));
+    cluster.jump_clock_source(3, HOUR);
+    grow_until(&mut cluster, ms(2), |cluster| cluster.count(Event::CopyOutrun) > 0);
+    cluster.run_for(ms(60_000));
+    assert_eq!(replica(&cluster, 3).unwrap().condition, Condition::Current);
+}
+
 /// Such a copy was not even given up.
 #[test]
 fn a_drain_ends_although_its_range_grows_a_little_faster_than_the_rate_limit() {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessera_map::{Health, Move, Nodes, Reason};
-use tessera_model::{Instant, NodeId};
+use tessera_model::NodeId;
 
 use crate::context::Context;
 use crate::format::message::Pace;
@@ -24,8 +24,9 @@ const DOUBLINGS_MAX: u32 = 6;
 
 /// How one copy has gone so far.
 pub(super) struct Odometer {
-    started_at: Instant,
-    looked_at: Instant,
+    /// Both by the node's uptime, since later waits are in proportion, and must not repeat a pause or a jump of its clock.
+    started_at: Duration,
+    looked_at: Duration,
     /// For how long the receiver's disk has been idle since anything but new writes came.
     starved: Duration,
     /// Those that earlier incarnations have staged, and those of this one.
@@ -39,7 +40,8 @@ pub(super) struct Odometer {
 }
 
 impl Odometer {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(context: &Context) -> Self {
+        let now = context.clock.uptime();
         Self {
             started_at: now,
             looked_at: now,
@@ -53,13 +55,15 @@ impl Odometer {
         }
     }
 
-    pub fn restart(&mut self, now: Instant) {
+    pub fn restart(&mut self, context: &Context) {
+        let now = context.clock.uptime();
         (self.started_at, self.looked_at) = (now, now);
     }
 
     /// Call it before the disk is given a piece, and before it is known to have finished one.
     pub fn pass_time(&mut self, context: &Context, was_staging: bool) {
-        let elapsed = context.now() - std::mem::replace(&mut self.looked_at, context.now());
+        let now = context.clock.uptime();
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
         if was_staging {
             self.staging += elapsed;
         } else {

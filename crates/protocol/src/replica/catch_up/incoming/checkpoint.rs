@@ -77,7 +77,7 @@ impl CatchUp {
     ) {
         let Some(copy) = &mut self.incoming.copy else { return };
         let Some(tries) = copy.earlier_tries.take() else { return };
-        copy.odometer.restart(context.now());
+        copy.odometer.restart(context);
         copy.bookmarks.iter_mut().for_each(|bookmarks| bookmarks.renew_patience(context.now()));
         copy.pulled_at = context.now();
         copy.checkpoint(context, tries + 1);

@@ -73,7 +73,7 @@ impl IncomingCopy {
             is_repair,
             source,
             half,
-            odometer: Odometer::new(context.now()),
+            odometer: Odometer::new(context),
             pulled_at: context.now(),
             idle_since: None,
             received: 0,

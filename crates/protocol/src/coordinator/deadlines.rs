@@ -78,22 +78,22 @@ impl Coordinator {
         let Some(request) = self.calls.get(held.id).map(|call| &call.request) else { return };
         let key = request.claim().map(|claim| claim.home).or(request.keys().next()).unwrap_or_default();
         let generation = context.map.range_of(key).current_for(key).id;
-        let queue = self.held.queues.entry(generation).or_default();
+        let queue = self.unchecked.queues.entry(generation).or_default();
         if queue.back().is_none_or(|last| last.turn < context.turn()) {
             let voters = *context.map.electorate(generation).expect("the generation is open");
             voters.nodes(voters.voters()).for_each(|node| context.probe(node));
         }
         queue.push_back(Held { turn: context.turn(), ..held });
-        self.held.set_timer(context);
+        self.unchecked.set_timer(context);
     }
 
     /// Lets the held calls go on, or refuses them, as far as the clocks have answered.
     pub fn release_checked(&mut self, context: &mut Context) {
-        if self.held.queues.is_empty() {
+        if self.unchecked.queues.is_empty() {
             return;
         }
         let (mut ended, mut moved) = (Vec::new(), Vec::new());
-        self.held.queues.retain(|&generation, queue| {
+        self.unchecked.queues.retain(|&generation, queue| {
             let Some(&voters) = context.map.electorate(generation) else {
                 moved.extend(queue.drain(..));
                 return false;
@@ -110,7 +110,7 @@ impl Coordinator {
         });
         moved.into_iter().for_each(|held| self.hold(context, held));
         ended.into_iter().for_each(|(held, finding)| self.end_check(context, held, finding));
-        self.held.set_timer(context);
+        self.unchecked.set_timer(context);
     }
 
     fn end_check(&mut self, context: &mut Context, Held { id, before, .. }: Held, finding: Finding) {

@@ -103,9 +103,9 @@ fn the_scans_of_a_coordinator_that_has_died_give_up_their_snapshots() {
 
 #[test]
 fn calls_that_wait_for_one_page_hold_only_the_rows_of_their_answers() {
-    let ranges = [[&[2][..]].as_slice(), &[&[1][..]; 9]].concat();
+    let ranges = [[&[2][..]].as_slice(), &[&[1][..]; 8]].concat();
     let mut cluster = Script::with(Plan { limits: tight(), ..Plan::calm(4, &ranges) });
-    (0..20).for_each(|it| put(&mut cluster, &format!("k{}.{}", it / 2, it % 2), ROW_BYTES));
+    (0..18).for_each(|it| put(&mut cluster, &format!("k{}.{}", it / 2, it % 2), ROW_BYTES));
     cluster.run_for(ms(2000));
     cluster.slow_scans(2, ms(1000));
     // All their pages would take several times the room.

@@ -279,12 +279,14 @@ fn a_backlog_of_heavy_attempts_across_ranges_does_not_wait_for_its_own_records()
     for [one, other] in (0..250).map(keys) {
         cluster.append(COORDINATOR, &[&one, &other]);
     }
-    for _ in 0..400 {
+    let is_done = |_: &u64| {
         cluster.run_for(ms(10));
-        assert!(cluster.report(1).record_bytes < 48 << 20);
-    }
-    let applied: u64 = cluster.report(1).ranges.iter().map(|range| range.applied).sum();
-    assert_eq!(applied, 2 * (17 + 250));
+        let report = cluster.report(1);
+        assert!(report.record_bytes < 48 << 20);
+        report.ranges.iter().map(|range| range.applied).sum::<u64>() == 2 * (17 + 250)
+    };
+    let took = ms((10..4000).step_by(10).find(is_done).expect("the backlog is not applied"));
+    assert!(took < ms(1000), "the backlog took {took:?}");
 }
 
 #[test]

@@ -1138,3 +1138,7 @@ The witnesses have now been merged, and the verdicts marked † above hold for t
 
 Three open bugs stood among the limits without being called bugs: the gap after copies in promise 13, which is a new exception, the lost row that is taken for deleted, and the sums of quiet adds in the archive.
 Promise 12 said that no design avoids the pace of the slower replica, for which there is an argument but no proof. The exception for an older node's INVALID_ARGUMENT is new too.
+
+### What was mended after this reading
+
+The campaign in `seeds.rs` now asserts that no seed was excused. In the test of attacks, starvation excuses only the two silent ones, and they must still take half their memory. Its stopwatch still runs for the whole wait. The promises call the three bugs open, and claim only the two proofs.

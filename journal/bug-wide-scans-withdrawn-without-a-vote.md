@@ -28,6 +28,17 @@ Each run was stopped after 70 s. The runs without the fix were of a somewhat old
 
 Neither of the two further rules ever came into play, so both were dropped.
 
+These runs are of `78394fd1`, on a host with a load of about 100. The last two seeds had failed before.
+
+| seed | cores | seconds that each trial took | end |
+|---|--:|---|---|
+| 732391941 | 2 | 8, 9, 10, 5, 5, 10 | passed |
+| 309230070 | 2 | 6, 7, 28, 7, 10, 18 | passed |
+| 921269489 | 2 | 7, 10, 15, 7, 6, 6 | passed |
+| 956267731 | 2 | 14, 12, 13, **43**, 9, 31 | stopped after 200 s, before its last checks had ended |
+| 925900818 | 4 | 8, 5, 5, 7, 6, 7 | passed |
+| 953498779 | 4 | 3, 3, 3, 7, 9, 7 | passed |
+
 The same cause [had been guessed before](bug-scans-queue-before-the-lines.md#what-failed), and that change did not help. Why it did not is not known.
 
 **Still open.** On one core the read [still starves](bug-wide-reads-starve-under-overload.md). Its tries end in the node's line, are refused, or run out of time.

@@ -1113,7 +1113,7 @@ It also read the work on deadlines, witnesses and memory before that was merged,
 
 Another such reading covered `0354843e`, which stages one break fewer in two scripts. That in `bookmarks.rs` is stricter. That in `tallies.rs` is as strict as before, but a copy that began anew could always pass it.
 
-## From `540e550b` to `59ec9535`
+## From `540e550b` to `a0c612fd`
 
 This is an independent, model-run reading of the tests, scripts, monitors and mutants that changed. The reader wrote none of them, and ran none.
 The witnesses have now been merged, and the verdicts marked † above hold for them: the 125 ms, the homecoming's excuse and the reads in a dispute are still looser.
@@ -1142,3 +1142,12 @@ Promise 12 said that no design avoids the pace of the slower replica, for which 
 ### What was mended after this reading
 
 The campaign in `seeds.rs` now asserts that no seed was excused. In the test of attacks, starvation excuses only the two silent ones, and they must still take half their memory. Its stopwatch still runs for the whole wait. The promises call the three bugs open, and claim only the two proofs.
+
+### After `59ec9535`
+
+- **Mended since:** the promises call those three bugs open, and claim no proof for the pace. The campaign in `seeds.rs` accepts no excuse. Only the two silent attacks are excused, and they must take half their memory, which is **still looser** than at first.
+- **Looser:** the mutant `W8-overtaken` breaks two places at once, so neither is shown to be tested alone.
+- **Stricter:** the monitor of deadlines has lost its excuse, a late capture must be declined after a power cut, and it gets no vote at all. A heavy backlog must be applied in 1 s in place of 4 s, though its memory is watched only until then.
+- **New setups keep their demands:** the lost vote lets probes pass and asserts the fast path, the coordinator that was briefly away has companions, and the calls that wait for one page have nine ranges in place of ten.
+- Five mutants went with the replicas' check of deadlines: `deadline-guessed`, `-recollected`, `-undoes-a-vote`, `-trusted-disk` and `split-by-a-fast-clock`. Their scripts remain. The sample of `FindWrites` changed with that call, which no release has.
+- **Promise 10** has a new exception, with a proof, for a zone that serves alone. Its proof of late commits covers a slow majority of the replicas, but not the other clocks that may now vouch for a deadline.

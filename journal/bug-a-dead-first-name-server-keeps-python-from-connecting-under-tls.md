@@ -6,6 +6,8 @@
 
 **Cause.** `_tunnel.py` looks the name up within each of gRPC's attempts to connect. The lookup takes 5 s, an attempt has 2 s, and no answer is kept. That is new with the tunnel, which checks the server's role.
 
-**Fix.** **This is still open,** and no fix was built.
+**Fix.** A slow lookup's answer also serves the next attempt, as [it does in a node](bug-dead-first-name-server.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** After a slow lookup, one attempt to connect may go to an old address.
+
+**Test.** `test_a_slow_lookup_serves_the_next_connection`, and the script of this name.

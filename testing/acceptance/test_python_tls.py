@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -58,3 +59,15 @@ def test_a_node_of_another_authority_is_refused(secured: Cluster, tmp_path: Path
     run("openssl", *request.split())
     with pytest.raises(NotApplied, match="certificate verify failed"):
         Client(secured.addresses, certs=certs, timeout=5)
+
+
+def test_a_slow_lookup_serves_the_next_connection(secured: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    look_up = socket.getaddrinfo
+
+    def slowly(host, port, *more, **named):
+        time.sleep(0 if port else 5)
+        return look_up(host, port, *more, **named)
+
+    monkeypatch.setattr(socket, "getaddrinfo", slowly)
+    with Client(secured.addresses, certs=secured.admin, timeout=PATIENCE) as client:
+        assert client.transact(Transaction().add("slow", 1)).committed

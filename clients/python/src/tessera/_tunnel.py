@@ -18,7 +18,7 @@ from _thread import start_new_thread
 from functools import partial
 from pathlib import Path
 from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
-from time import sleep
+from time import monotonic, sleep
 from urllib.parse import urlsplit
 from weakref import WeakValueDictionary
 
@@ -40,6 +40,7 @@ TARGET = "tessera.invalid:1"
 _ports: dict[int, int] = {}
 """The proxy's, by process, since a forked child lacks its parent's threads."""
 _tunnels: WeakValueDictionary[bytes, Tunnel] = WeakValueDictionary()
+_late_answers: dict[str, list[str]] = {}
 
 
 class Tunnel:
@@ -53,6 +54,8 @@ class Tunnel:
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._context.minimum_version = ssl.TLSVersion.TLSv1_3
         self._context.hostname_checks_common_name = False
+        # The cluster's authority may be an intermediate.
+        self._context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         self._context.set_alpn_protocols(["h2"])
         self._context.load_verify_locations(certs / "ca.crt")
         self._context.load_cert_chain(certs / "tls.crt", certs / "tls.key", password="")
@@ -94,7 +97,7 @@ class Tunnel:
         place = urlsplit(f"//{self._address}")
         if not place.hostname or not place.port:
             raise ValueError("an address must be HOST:PORT")
-        found = [str(it[4][0]) for it in socket.getaddrinfo(place.hostname, None, type=socket.SOCK_STREAM)]
+        found = _look_up(place.hostname)
         last, *others = random.SystemRandom().sample(found, len(found))
         for ip in others:
             with contextlib.suppress(OSError):
@@ -103,12 +106,23 @@ class Tunnel:
 
     def _secure(self, plain: socket.socket, host: str) -> ssl.SSLSocket:
         plain.settimeout(HANDSHAKE_TIMEOUT)
-        remote = self._context.wrap_socket(plain, server_hostname=host)
+        remote = self._context.wrap_socket(plain, server_hostname=host.removesuffix("."))
         subject = [field for fields in (remote.getpeercert() or {}).get("subject", ()) for field in fields]
         if not any(("organizationalUnitName", role) in subject for role in self._roles):
             _end(remote)
             raise ConnectionError(f"its certificate is not a {self._roles[0]}'s")
         return remote
+
+
+def _look_up(host: str) -> list[str]:
+    """A slow lookup may outlast the connection that wanted it, so it serves the next one too."""
+    if found := _late_answers.pop(host, None):
+        return found
+    began = monotonic()
+    found = [str(it[4][0]) for it in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)]
+    if monotonic() - began > HEAD_START:
+        _late_answers[host] = found
+    return found
 
 
 def _listen() -> int:

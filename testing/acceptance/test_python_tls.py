@@ -7,6 +7,7 @@ import socket
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -64,7 +65,7 @@ def test_a_node_of_another_authority_is_refused(secured: Cluster, tmp_path: Path
 def test_a_slow_lookup_serves_the_next_connection(secured: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     look_up = socket.getaddrinfo
 
-    def slowly(host, port, *more, **named):
+    def slowly(host: str, port: int | None, *more: Any, **named: Any) -> Any:
         time.sleep(0 if port else 5)
         return look_up(host, port, *more, **named)
 

@@ -45,7 +45,7 @@ pub(super) struct Pilot {
     silent: BTreeMap<NodeId, u32>,
     // The rest is used only on the replicas of the system range.
     findings: Vec<Change>,
-    /// Nodes that a peer could not reach, and since when this node has been trying.
+    /// Nodes whose health is said to differ from the map's, and since when this node has been probing them.
     suspects: BTreeMap<NodeId, Instant>,
     /// Timed here and not in the map, where a wrong clock could start a repair early.
     quiet_since: BTreeMap<NodeId, Instant>,
@@ -128,7 +128,7 @@ impl Member {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
         match finding {
             _ if pilot.findings.len() + pilot.suspects.len() >= FINDINGS_MAX => {}
-            Change::Health(node, Health::Quiet) => {
+            Change::Health(node, Health::Quiet | Health::Up) => {
                 pilot.suspects.entry(node).or_insert(context.now());
                 context.suspect(node);
             }
@@ -136,20 +136,23 @@ impl Member {
         }
     }
 
-    /// One broken link must not condemn a node, so it is quiet only if it does not answer here either. A paused
+    /// A node is up if it answers here, whatever it or a peer says: it may hear nothing, or one link may be broken. A paused
     /// autopilot flags nobody, but probes all the same, so that this node's metrics can tell of ranges that have no replica left.
     fn judge_suspects(&mut self) {
         let (pilot, context) = (&mut self.pilot, &mut self.context);
         let (now, patience) = (context.now(), context.timing.suspect_patience());
         pilot.suspects.retain(|&node, &mut since| {
-            let unheard = context.node.links.liveness(node).is_some_and(|peer| peer.heard_at() < since);
+            let has_answered = node == context.me || context.is_drained_up_to(node, since);
             let waits = now - since < patience;
-            if unheard && waits {
+            if has_answered {
+                let is_flagged = context.map.member(node).is_some_and(|member| member.health != Health::Up);
+                pilot.findings.extend(is_flagged.then_some(Change::Health(node, Health::Up)));
+            } else if waits {
                 context.suspect(node);
-            } else if unheard && context.is_down(node) && context.map.settings().autopilot.is_on() {
+            } else if context.is_down(node) && context.map.settings().autopilot.is_on() {
                 pilot.findings.push(Change::Health(node, Health::Quiet));
             }
-            unheard && waits
+            !has_answered && waits
         });
     }
 

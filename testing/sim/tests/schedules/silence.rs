@@ -1,5 +1,6 @@
 //! Some node knows of a range that has no replica left, also where the map cannot say so.
 
+use tessera_map::{Autopilot, Health};
 use tessera_sim::Trace;
 
 use super::*;
@@ -57,5 +58,55 @@ fn the_system_range_misses_no_node_that_has_come_back_from_a_restart() {
         }
         cluster.run_for(ms(30_000));
         assert_eq!(SYSTEM.map(|one| quiet(&cluster, one, &[21, 27, 33])), [0; 5], "{away:?}");
+    }
+}
+
+fn with_repairs() -> Script {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.settings.autopilot = Autopilot { repair: true, repair_after: ms(20_000), ..Autopilot::OFF };
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0"]);
+    cluster
+}
+
+#[test]
+fn a_node_that_sends_but_hears_nothing_is_replaced_and_is_up_once_it_hears() {
+    for deaf in [3, SYSTEM[0]] {
+        let mut cluster = with_repairs();
+        let firewall = cluster.discard(move |parcel| parcel.to.0 == deaf);
+        cluster.run_until(|cluster| cluster.map().held_by(NodeId(deaf)).next().is_none());
+        cluster.lift(firewall);
+        cluster.run_until(|cluster| cluster.map().member(NodeId(deaf)).unwrap().health == Health::Up);
+        cluster.finish();
+    }
+}
+
+/// The last thing that it hears is that the map calls it quiet.
+#[test]
+fn a_node_that_hears_nothing_does_not_put_off_its_repair_by_saying_that_it_is_up() {
+    let mut cluster = with_repairs();
+    cluster.cut(&[3], &[1, 8, 9, 10, 11, 12]);
+    let health = |cluster: &Script| cluster.node(3).map().unwrap().member(NodeId(3)).unwrap().health;
+    cluster.run_until(|cluster| health(cluster) == Health::Quiet);
+    cluster.lift_all();
+    cluster.discard(|parcel| parcel.to.0 == 3);
+    cluster.run_until(|cluster| cluster.map().held_by(NodeId(3)).next().is_none());
+    cluster.finish();
+}
+
+/// A firewall may drop packets, or refuse connections.
+#[test]
+fn a_peer_that_sends_but_hears_nothing_is_reported_as_long_quiet() {
+    for refuses in [false, true] {
+        let mut cluster = cluster(&[&[1, 2, 3]]);
+        cluster.commit(1, &["k0"]);
+        cluster.discard(|parcel| parcel.to.0 == 3);
+        cluster.run_for(ms(30_000));
+        if refuses {
+            cluster.break_connection(1, 3);
+            cluster.run_for(ms(1));
+        }
+        let quiet = cluster.report(1).quiet;
+        assert!(matches!(quiet[..], [(NodeId(3), time)] if time > ms(15_000)), "{quiet:?}");
     }
 }

@@ -190,6 +190,14 @@ impl Account {
         charge
     }
 
+    /// For one more socket that is opened on the connection's behalf. `None` if the connection has been evicted.
+    pub fn charge_socket(&self) -> Option<Charge> {
+        let bytes = self.budget.0.lock().connection_bytes;
+        let charge = self.charge(bytes);
+        let is_open = self.budget.0.lock().entries.contains_key(self.key);
+        is_open.then_some(charge)
+    }
+
     fn edit(&self, edit: impl FnOnce(&mut Entry)) {
         self.budget.0.lock().entries.get_mut(self.key).map(edit);
     }
@@ -258,6 +266,16 @@ mod tests {
         let strangers: Vec<_> = (0..500).map(|_| budget.open().1).collect();
         assert!(!known.is_cancelled() && strangers[0].is_cancelled() && !strangers[499].is_cancelled());
         assert!(budget.usage().connections <= 10);
+    }
+
+    #[test]
+    fn tunnels_count_as_connections_of_whoever_opens_them() {
+        let budget = Budget::with_connections(100 * MIB, 50);
+        let [(watcher, evicted), (admin, _)] = ["watcher", "admin"].map(|name| open(&budget, name, 0));
+        let _idle = [(); 48].map(|()| watcher.account().charge_socket().unwrap());
+        assert!(!evicted.is_cancelled());
+        assert!(admin.account().charge_socket().is_some());
+        assert!(evicted.is_cancelled() && watcher.account().charge_socket().is_none());
     }
 
     #[test]

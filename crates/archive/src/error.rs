@@ -68,6 +68,32 @@ impl Error {
         matches!(self, Self::Unreachable { .. } | Self::Missing { .. })
     }
 
+    /// For a message to someone who may not read all keys.
+    pub fn hide_keys(&mut self) {
+        match self {
+            Self::SlicesDiffer { region, .. } => region.hide_keys(),
+            Self::Gap(gap) | Self::Interrupted { gap, .. } => gap.region.hide_keys(),
+            Self::BasesDiffer { newer, .. } => {
+                *self = Self::Damaged {
+                    object: newer.clone(),
+                    what: "it does not follow from the base before it",
+                }
+            }
+            Self::Settings(_)
+            | Self::NoArchive { .. }
+            | Self::Unreachable { .. }
+            | Self::Refused { .. }
+            | Self::Missing { .. }
+            | Self::Damaged { .. }
+            | Self::NewerFormat { .. }
+            | Self::Foreign { .. }
+            | Self::Pruned { .. }
+            | Self::Scratch(_)
+            | Self::RepeatedKey { .. }
+            | Self::Invalid(_) => {}
+        }
+    }
+
     /// It says nothing about what the archive holds.
     pub fn is_of_access(&self) -> bool {
         matches!(

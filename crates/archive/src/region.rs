@@ -25,12 +25,20 @@ impl Region {
     pub(crate) fn intersect(&self, other: &Self) -> Self {
         Self { span: self.span.intersect(&other.span), times: intersect(&self.times, &other.times) }
     }
+
+    /// For a message to someone who may not read all keys. A base's parts begin at whichever rows come next.
+    pub fn hide_keys(&mut self) {
+        self.span = Span { start: Key::default(), end: Key::default() };
+    }
 }
 
 impl fmt::Display for Region {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { span, times } = self;
-        write!(f, "the keys from {:?} to {:?} ", span.start, span.end)?;
+        match span.is_empty() {
+            true => f.write_str("some keys ")?,
+            false => write!(f, "the keys from {:?} to {:?} ", span.start, span.end)?,
+        }
         match times.end {
             Timestamp::MAX => write!(f, "from {} on", times.start),
             end if end == times.start => write!(f, "at {end}"),

@@ -26,8 +26,6 @@ pub struct LoadOrder {
     pub url: String,
     /// The name in the certificate of whoever gave it.
     pub admin: Option<String>,
-    /// As the map's settings will say.
-    pub is_development: bool,
     pub cut: Restored,
     pub ranges: Vec<RangeToLoad>,
 }

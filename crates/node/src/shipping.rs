@@ -301,9 +301,14 @@ impl Link {
     }
 
     /// The log tells only of the first failure in a row, and of the end of the row.
-    fn note<T>(&self, job: Job, result: Result<T, ShippingError>) -> Option<T> {
+    fn note<T>(&self, job: Job, mut result: Result<T, ShippingError>) -> Option<T> {
         let failure = result.as_ref().err().map(ToString::to_string);
-        let earlier = std::mem::replace(&mut *self.failures[job as usize].lock(), failure.clone());
+        // Those who only watch see the report.
+        if let Err(ShippingError::Archive(error) | ShippingError::Unrestorable(error)) = &mut result {
+            error.hide_keys();
+        }
+        let reported = result.as_ref().err().map(ToString::to_string);
+        let earlier = std::mem::replace(&mut *self.failures[job as usize].lock(), reported);
         match (earlier, failure) {
             (None, Some(error)) => {
                 tracing::warn!(?job, error, "cannot write to the archive, and keeps trying")

@@ -87,7 +87,8 @@ impl FeedService {
         let &pb::FollowRequest { ref after, since_unix_ns, ref prefixes, part, parts } = request;
         let options = FeedOptions::of(prefixes, part, parts.max(1), self.acknowledged);
         options.prefixes.iter().try_for_each(|prefix| caller.may_follow(prefix))?;
-        let after = (!after.is_empty()).then(|| after.parse()).transpose().map_err(status_of)?;
+        let after =
+            (!after.is_empty()).then(|| after.parse()).transpose().map_err(|error| status_of(&error))?;
         let since =
             (since_unix_ns > 0).then(|| Cursor::since(self.archive.cluster(), Timestamp(since_unix_ns)));
         let permit = self.admit(caller.holder())?;

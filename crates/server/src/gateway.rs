@@ -3,42 +3,31 @@
 //! The node passes bytes on and vouches for nothing. It dials no address but those of the members in its map.
 
 use std::future::poll_fn;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use rustix::process::{Resource, getrlimit};
-use tessera_access::Privilege;
 use tessera_api::pb;
 use tessera_map::Map;
 use tessera_node::Handle;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::Status;
 
 use crate::Caller;
 use crate::grpc::Call;
 
-pub const PATH: &str = "/tessera.v1.Gateway/Tunnel";
 const DIAL_TIME_MAX: Duration = Duration::from_secs(2);
 const PIECE_BYTES: usize = 16 << 10;
 
-/// The node needs its file descriptors more.
-static SOCKETS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(getrlimit(Resource::Nofile).current.map_or(4096, |files| (files / 8).min(4096)) as usize)
-});
-
 pub async fn tunnel(call: &mut Call, caller: &Caller, node: &Handle) -> Result<(), Status> {
-    caller.may(Privilege::Watch, node)?;
     let address = decode(call.only_message().await?)?.client_address;
     let has_it = |map: &Map| map.members().any(|member| *member.profile.client_address == address);
     if !node.map().borrow().as_ref().is_some_and(has_it) {
         return Err(Status::not_found("no member has that client address"));
     }
-    let _place =
-        SOCKETS.try_acquire().map_err(|_| Status::resource_exhausted("too many tunnels are open"))?;
+    let _socket =
+        caller.account().charge_socket().ok_or_else(|| broken("the caller holds too many sockets"))?;
     let dialled = call.attend(timeout(DIAL_TIME_MAX, tessera_access::dial(&address))).await?;
     let mut member = dialled.map_err(broken)?.map_err(broken)?;
     member.set_nodelay(true).map_err(broken)?;

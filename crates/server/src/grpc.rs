@@ -19,7 +19,7 @@ use h2::server::{Builder, SendResponse};
 use h2::{Ping, PingPong, RecvStream};
 use http_body_util::{BodyExt, Full};
 use tessera_access::Tls;
-use tessera_api::limits::{ADMIN_BYTES_MAX, REQUEST_BATCH_BYTES_MAX};
+use tessera_api::limits::REQUEST_BATCH_BYTES_MAX;
 use tessera_node::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -32,11 +32,12 @@ pub use self::incoming::Incoming;
 pub use self::outgoing::{Draft, Outgoing};
 use self::socket::Watched;
 use self::tables::Tables;
+use crate::Caller;
+use crate::gate::Rule;
 use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::lanes::Lanes;
 use crate::pacer::{Pacer, Room};
-use crate::store::{self, Store};
-use crate::{Caller, gateway, health};
+use crate::store::Store;
 
 /// Before each message: whether it is compressed, and its length.
 const PREFIX_BYTES: usize = 5;
@@ -143,23 +144,12 @@ async fn serve(
     services: &Services,
 ) {
     let (head, body) = request.into_parts();
-    let path = head.uri.path();
-    let bytes_max = match path {
-        _ if path.starts_with(store::PATH) => REQUEST_BATCH_BYTES_MAX,
-        "/tessera.v1.Admin/Found" | "/tessera.v1.Admin/Load" => ADMIN_BYTES_MAX,
-        _ => QUESTION_BYTES_MAX,
-    };
+    let (rule, bytes_max) = Rule::of(head.uri.path());
     let mut call = Call {
         incoming: Incoming::new(body, bytes_max, &store.caller),
         outgoing: Outgoing::new(respond, store.caller.clone()),
     };
-    let result = match path {
-        _ if path.starts_with(store::PATH) => store.serve(head, &mut call, services).await,
-        gateway::PATH => Box::pin(gateway::tunnel(&mut call, &store.caller, &services.node)).await,
-        health::CHECK => Box::pin(health::check(&mut call, services)).await,
-        health::WATCH => Box::pin(health::watch(&mut call, services)).await,
-        _ => Box::pin(call.pass_on(&head, &store.caller, &services.others)).await,
-    };
+    let result = rule.serve(head, &mut call, store, services).await;
     call.outgoing.finish(result);
 }
 
@@ -197,32 +187,41 @@ impl Call {
         self.next_message().await?.ok_or_else(|| Status::invalid_argument("the call has no message"))
     }
 
-    /// Has the generated services answer. Reflection is a stream of questions, each of which stands alone.
-    async fn pass_on(
+    /// For a stream of questions, each of which stands alone.
+    pub async fn answer_each(
         &mut self,
         head: &request::Parts,
         caller: &Caller,
         routes: &Routes,
     ) -> Result<(), Status> {
-        let is_stream = head.uri.path().starts_with("/grpc.reflection.");
-        let mut next = if is_stream { self.next_message().await? } else { Some(self.only_message().await?) };
-        while let Some(message) = next {
-            let framed = [&prefix(message.len())[..], &message].concat();
-            let mut request = Request::from_parts(head.clone(), Full::new(Bytes::from(framed)));
-            request.extensions_mut().insert(caller.clone());
-            let Ok(response) = self.attend(routes.clone().oneshot(request)).await?;
-            let (head, body) = response.into_parts();
-            let body = self.attend(body.collect()).await??;
-            let status = Status::from_header_map(body.trailers().unwrap_or(&head.headers));
-            if let Some(failure) = status.filter(|status| status.code() != Code::Ok) {
-                return Err(failure);
-            }
-            let framed = body.to_bytes();
-            self.outgoing.send_framed(framed.len(), framed)?;
-            next = if is_stream { self.next_message().await? } else { None };
+        while let Some(message) = self.next_message().await? {
+            let answer = self.attend(ask(message, head, caller, routes)).await??;
+            self.outgoing.send(&&answer[..])?;
         }
         Ok(())
     }
+}
+
+/// Has the generated services answer one message.
+pub async fn ask(
+    message: Bytes,
+    head: &request::Parts,
+    caller: &Caller,
+    routes: &Routes,
+) -> Result<Bytes, Status> {
+    let framed = [&prefix(message.len())[..], &message].concat();
+    let mut request = Request::from_parts(head.clone(), Full::new(Bytes::from(framed)));
+    request.extensions_mut().insert(caller.clone());
+    let Ok(response) = routes.clone().oneshot(request).await;
+    let (head, body) = response.into_parts();
+    let body = body.collect().await?;
+    let status = Status::from_header_map(body.trailers().unwrap_or(&head.headers));
+    if let Some(failure) = status.filter(|status| status.code() != Code::Ok) {
+        return Err(failure);
+    }
+    let framed = body.to_bytes();
+    let answer = framed.get(PREFIX_BYTES..).ok_or_else(|| Status::internal("the message has no answer"))?;
+    Ok(framed.slice_ref(answer))
 }
 
 fn prefix(length: usize) -> [u8; PREFIX_BYTES] {

@@ -13,8 +13,6 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use crate::grpc::{Call, Services};
 
-pub const CHECK: &str = "/grpc.health.v1.Health/Check";
-pub const WATCH: &str = "/grpc.health.v1.Health/Watch";
 /// Far beyond the longest turn of a node that works.
 pub const WEDGED: Duration = Duration::from_secs(10);
 const WATCHED_EVERY: Duration = Duration::from_millis(500);

@@ -98,7 +98,7 @@ impl<'a> Loader<'a> {
     fn open(&self, load: &Arc<Load>) -> Result<Archive, LoadError> {
         let (access, scratch) = (self.options.resources.archives.clone(), self.options.data_dir.clone());
         let ((sender, opened), shared) = (mpsc::sync_channel(1), load.clone());
-        let admin = load.order.admin.as_ref().filter(|_| !access.has_own_authority);
+        let admin = load.order.admin.as_ref().filter(|_| !access.is_development);
         // Only this takes keys that may list objects.
         let checks_admin = admin.is_some();
         let open = move || -> Result<_, ShippingError> {

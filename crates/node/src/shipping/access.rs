@@ -19,8 +19,9 @@ pub struct ArchiveAccess {
     pub accepted: Vec<Location>,
     /// As in [`Options`].
     pub uses_machine_role: bool,
-    /// As under `tessera dev`. The names that an archive's cluster has revoked then mean nothing here.
-    pub has_own_authority: bool,
+    /// It is a node of `tessera dev`, by its own knowledge and never on a caller's word. It then has an authority of its own,
+    /// so the names that an archive's cluster has revoked mean nothing here.
+    pub is_development: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,14 +59,10 @@ impl ArchiveAccess {
     }
 
     /// Returns the URL in the spelling that the map keeps.
-    pub fn accept(&self, map: &Map, url: &str) -> Result<String, ShippingError> {
-        self.accept_in(map.settings().development, url)
-    }
-
-    fn accept_in(&self, is_development: bool, url: &str) -> Result<String, ShippingError> {
+    pub fn accept(&self, url: &str) -> Result<String, ShippingError> {
         let location: Location = url.parse()?;
         let is_accepted = self.accepted.iter().any(|outer| location.is_within(outer))
-            || self.accepted.is_empty() && is_development;
+            || self.accepted.is_empty() && self.is_development;
         if is_accepted {
             Ok(location.to_string())
         } else {
@@ -75,15 +72,14 @@ impl ArchiveAccess {
 
     /// It begins no archive, which on a machine that lacks the mount would be one of its own.
     pub(super) fn open(&self, map: &Map, to: &Destination) -> Result<Archive, ShippingError> {
-        Ok(Archive::open(&self.accept(map, &to.url)?, self.options(to))?.of_cluster(map.cluster())?)
+        Ok(Archive::open(&self.accept(&to.url)?, self.options(to))?.of_cluster(map.cluster())?)
     }
 
     /// For a restore, which sorts in the `scratch` folder.
     pub(crate) fn open_source(&self, order: &LoadOrder, scratch: PathBuf) -> Result<Archive, ShippingError> {
         let options =
             Options { uses_machine_role: self.uses_machine_role, scratch, ..Options::new(is_outcome_row) };
-        Ok(Archive::open(&self.accept_in(order.is_development, &order.url)?, options)?
-            .of_cluster(order.cut.source)?)
+        Ok(Archive::open(&self.accept(&order.url)?, options)?.of_cluster(order.cut.source)?)
     }
 
     /// An archive that it begins has the given period, or else one that suits the tick.
@@ -94,7 +90,7 @@ impl ArchiveAccess {
         probe: Probe,
         period: Option<Duration>,
     ) -> Result<(), ShippingError> {
-        let (url, usual) = (self.accept(map, &to.url)?, self.options(to));
+        let (url, usual) = (self.accept(&to.url)?, self.options(to));
         let options = Options { period: period.unwrap_or(usual.period), ..usual };
         probe.run(&url, map.cluster(), options)?.then_some(()).ok_or(ShippingError::NotShared(url))
     }

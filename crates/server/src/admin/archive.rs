@@ -19,13 +19,20 @@ pub fn destination(map: &Map, access: &ArchiveAccess, asked: &pb::Archive) -> Re
     } else if !Destination::TICKS.contains(&tick) {
         return Err(Status::invalid_argument(format!("the tick must lie in {:?}", Destination::TICKS)));
     }
-    Ok(Destination { url: access.accept(map, &asked.url).map_err(refusal)?, tick })
+    Ok(Destination { url: access.accept(&asked.url).map_err(refusal)?, tick })
 }
 
 /// For the audit log. A URL that is not valid may have keys in it.
+pub fn describe_url(url: &str) -> String {
+    ArchiveAccess::spell(url).unwrap_or("(not a valid URL)".into())
+}
+
 pub fn describe(asked: &pb::Archive) -> String {
-    let url = ArchiveAccess::spell(&asked.url).unwrap_or("(not a valid URL)".into());
-    format!("backup start --to {url} --tick {}ms", asked.tick_ms)
+    format!("backup start --to {} --tick {}ms", describe_url(&asked.url), asked.tick_ms)
+}
+
+pub fn describe_probe(request: pb::ProbeArchiveRequest) -> String {
+    format!("the check before {}", describe(&request.archive.unwrap_or_default()))
 }
 
 fn refusal(error: ShippingError) -> Status {

@@ -10,8 +10,6 @@ use tonic::Status;
 
 use super::archive;
 
-const DESCRIPTION_CHARACTERS_MAX: usize = 512;
-
 /// The admin has a name only under TLS.
 pub fn resolve(
     map: &Map,
@@ -76,7 +74,7 @@ fn revocation(map: &Map, name: String, admin: Option<&str>, is_revoked: bool) ->
 /// For the audit log, in the words of the command that asks for it.
 pub fn describe(request: &pb::ChangeRequest) -> String {
     use pb::change_request::Change as Asked;
-    let words = match &request.change {
+    match &request.change {
         Some(Asked::Move(it)) => format!("range move {} --from {} --to {}", it.range, it.from, it.to),
         Some(Asked::Cancel(it)) => format!("range cancel {}, of the move since epoch {}", it.range, it.since),
         Some(Asked::Split(key)) => format!("range split {}", key.escape_ascii()),
@@ -94,8 +92,7 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::StopBackup(_)) => "backup stop".into(),
         Some(other) => format!("{other:?}"),
         None => "nothing".into(),
-    };
-    words.chars().take(DESCRIPTION_CHARACTERS_MAX).collect()
+    }
 }
 
 fn node(map: &Map, name: &str) -> Result<NodeId, Status> {

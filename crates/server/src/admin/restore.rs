@@ -2,11 +2,35 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use prost::Message;
 use tessera_api::{Invalid, pb};
 use tessera_map::Restored;
 use tessera_model::{ClusterId, CopyId, Key, Span, Timestamp};
 use tessera_node::{Handle, LoadOrder, LoadStatus, RangeToLoad};
 use tonic::Status;
+
+use super::archive::describe_url;
+
+/// A [`pb::LoadRequest`] without its ranges, which are far larger when decoded. Any caller can have one described.
+#[derive(Message)]
+struct Source {
+    #[prost(string, tag = "1")]
+    url: String,
+    #[prost(uint64, tag = "3")]
+    at: u64,
+}
+
+/// For the audit log.
+pub fn describe(request: Bytes) -> Result<String, Invalid> {
+    let Source { url, at } = Source::decode(request)?;
+    Ok(format!("init --restore {} --at {at}", describe_url(&url)))
+}
+
+pub fn is_loaded(request: Bytes, answer: Bytes) -> bool {
+    let wanted = pb::LoadRequest::decode(request).map(|it| it.ranges.len() as u64);
+    wanted == pb::LoadResponse::decode(answer).map(|it| it.ranges)
+}
 
 pub async fn load(
     node: &Handle,
@@ -23,7 +47,7 @@ pub async fn load(
 }
 
 fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
-    let pb::LoadRequest { url, source, at, horizon, development, ranges } = request;
+    let pb::LoadRequest { url, source, at, horizon, development: _, ranges } = request;
     let (mut covered, mut copies) = (Span::data().start, BTreeSet::new());
     let range = |pb::RangeToLoad { start, end, plan, fingerprint }| {
         let span = Span { start: Key::new(start), end: Key::new(end) };
@@ -37,5 +61,5 @@ fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, I
         Invalid::new("ranges", "must be in order and apart, each with a plan and a fingerprint of its own")
     })?;
     let cut = Restored { source: ClusterId(source), at: Timestamp(at), horizon: Timestamp(horizon) };
-    Ok(LoadOrder { url, admin, is_development: development, cut, ranges })
+    Ok(LoadOrder { url, admin, cut, ranges })
 }

@@ -44,11 +44,17 @@ impl Reader {
 
     /// Returns once the consumer has gone, or has been told of an error.
     pub fn run(mut self, archive: &Archive, start: Option<Cursor>, options: FeedOptions) {
-        if let Err(error) = archive.follow(start, options).and_then(|feed| self.pass_on(feed)) {
-            let status = status_of(error);
-            warn!(who = self.caller.name(), "a feed has ended: {}", status.message());
-            _ = self.consumer.blocking_send(Err(status));
+        if let Err(mut error) = archive.follow(start, options).and_then(|feed| self.pass_on(feed)) {
+            warn!(who = self.caller.name(), "a feed has ended: {}", status_of(&error).message());
+            if !self.reads_all_keys() {
+                error.hide_keys();
+            }
+            _ = self.consumer.blocking_send(Err(status_of(&error)));
         }
+    }
+
+    fn reads_all_keys(&self) -> bool {
+        self.caller.can_read(b"")
     }
 
     fn pass_on(&mut self, mut feed: Feed) -> Result<(), Error> {
@@ -65,14 +71,20 @@ impl Reader {
                     self.send(&feed, String::new());
                     news_at = Instant::now();
                 }
-                Ok(Event::Waiting(wait)) if self.sent_at.elapsed() >= EXPLAINED_EVERY => {
+                Ok(Event::Waiting(mut wait)) if self.sent_at.elapsed() >= EXPLAINED_EVERY => {
+                    if !self.reads_all_keys() {
+                        wait.gap.region.hide_keys();
+                    }
                     let is_usual = news_at.elapsed() < USUAL_WAIT;
                     self.send(&feed, if is_usual { String::new() } else { wait.to_string() });
                 }
                 Ok(Event::Waiting(_)) => sleep(Feed::PAUSE),
                 Err(error) => {
-                    if !self.transactions.is_empty() || error.may_pass() {
+                    // Those that may pass name only an object.
+                    if error.may_pass() {
                         self.send(&feed, error.to_string());
+                    } else if !self.transactions.is_empty() {
+                        self.send(&feed, String::new());
                     }
                     return Err(error);
                 }
@@ -124,7 +136,7 @@ pub fn empty_batch(cursor: Option<Cursor>) -> pb::FeedBatch {
     }
 }
 
-pub fn status_of(error: Error) -> Status {
+pub fn status_of(error: &Error) -> Status {
     let message = error.to_string();
     match error {
         // Another server may do better.

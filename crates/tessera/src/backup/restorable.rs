@@ -3,7 +3,7 @@
 //! The ranges' majorities give a time. Each holder reports from when to when its ranges can be restored. A base may end
 //! after that time, and any later cut will do as well, so the result is the earliest that all keys have.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -32,7 +32,7 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
     let since = cluster.map.archive().ok_or_else(none)?.since;
     let now = ask_now(cluster, since).await?;
     let base_from = if new_base { now } else { 0 };
-    let (mut writers, mut shown_at) = (HashMap::new(), Instant::now());
+    let (mut writers, mut unlogged, mut shown_at) = (HashMap::new(), HashSet::new(), Instant::now());
     loop {
         let (began, reports) = (Instant::now(), cluster.reports(|_| true).await);
         let (mut at, mut until, mut unbased) = (now, (u64::MAX, RangeId(0)), vec![]);
@@ -54,7 +54,8 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
                 None => {
                     unbased.push(range.id);
                     if new_base {
-                        order_base(&cluster.map, range, &words, now, &mut writers).await;
+                        let words = those_that_log(words, &unlogged, |word| word.0)?;
+                        unlogged.extend(order_base(&cluster.map, range, &words, now, &mut writers).await);
                     }
                 }
             }
@@ -112,16 +113,21 @@ async fn refresh(cluster: &mut Cluster, since: Epoch, newest: Option<u64>) -> Re
 }
 
 async fn ask_now(cluster: &mut Cluster, since: Epoch) -> Result<u64> {
+    let mut unlogged = HashSet::new();
     loop {
         let reports = cluster.reports(|_| true).await;
         let serving = reports.iter().filter(|(_, report)| report.serving && report.archive.is_some());
         let serving: Vec<_> = serving.filter_map(|(&node, _)| cluster.map.member(node)).collect();
-        if let Some(member) = fastrand::choice(serving) {
+        if let Some(member) = fastrand::choice(those_that_log(serving, &unlogged, |member| member.id)?) {
             let address = &member.profile.client_address;
             match ask(address, NOW_PATIENCE, async |admin| admin.cut_now(pb::CutNowRequest {}).await).await {
                 Ok(answer) => return Ok(answer.at),
                 Err(status) if status.code() == Code::PermissionDenied => {
                     return Err(Exit::Denied.because(status.message()));
+                }
+                Err(status) if status.code() == Code::ResourceExhausted => {
+                    unlogged.insert(member.id);
+                    continue;
                 }
                 Err(status) => note(format_args!(
                     "asking again, since {} found no time: {}",
@@ -137,6 +143,18 @@ async fn ask_now(cluster: &mut Cluster, since: Epoch) -> Result<u64> {
     }
 }
 
+/// Leaves out the nodes that have refused for want of their audit log, and fails if that is all of them.
+fn those_that_log<T>(mut all: Vec<T>, unlogged: &HashSet<NodeId>, node: fn(&T) -> NodeId) -> Result<Vec<T>> {
+    let had_some = !all.is_empty();
+    all.retain(|one| !unlogged.contains(&node(one)));
+    if had_some && all.is_empty() {
+        return Err(
+            Exit::Refused.because("no node that could do this can write its audit log; see to their logs")
+        );
+    }
+    Ok(all)
+}
+
 /// Keeps to the holder that was asked, unless that cannot write to the archive and another can.
 ///
 /// It prefers one that did not write the last base, so that verifying the archive compares two replicas.
@@ -150,24 +168,27 @@ fn choose_writer(words: &[Word], asked: Option<NodeId>) -> Option<NodeId> {
     fit.max_by_key(merit).map(|&(node, ..)| node)
 }
 
-/// It reminds the writer now and then, since that may have restarted.
+/// It reminds the writer now and then, since that may have restarted. Returns the writer if that cannot write its audit log.
 async fn order_base(
     map: &Map,
     range: &Range,
     words: &[Word<'_>],
     from: u64,
     writers: &mut HashMap<RangeId, (NodeId, Instant)>,
-) {
+) -> Option<NodeId> {
     let asked = writers.get(&range.id).copied();
-    let Some(writer) = choose_writer(words, asked.map(|(node, _)| node)) else { return };
+    let writer = choose_writer(words, asked.map(|(node, _)| node))?;
     if asked.is_none_or(|(node, at)| node != writer || at.elapsed() >= SHOWN_EVERY)
         && let Some(member) = map.member(writer)
     {
         let request = pb::WriteBaseRequest { range: range.id.0, from };
-        _ = ask(&member.profile.client_address, PATIENCE, async |admin| admin.write_base(request).await)
-            .await;
+        let answer =
+            ask(&member.profile.client_address, PATIENCE, async |admin| admin.write_base(request).await)
+                .await;
         writers.insert(range.id, (writer, Instant::now()));
+        return answer.is_err_and(|status| status.code() == Code::ResourceExhausted).then_some(writer);
     }
+    None
 }
 
 #[cfg(test)]

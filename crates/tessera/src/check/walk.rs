@@ -187,10 +187,18 @@ impl Walker<'_, '_> {
         let unchecked = |replica: &pb::ComparedReplica| replica.finding() == Finding::Unchecked;
         let given_up = |replica: &pb::ComparedReplica| so_far.finding(NodeId(replica.node)) > Finding::Sound;
         let (mut best, mut tries, mut pause, began_at) = (None, 0, Duration::ZERO, Instant::now());
+        let mut unlogged = 0;
         while tries < TRIES {
             let (voter, connection) = self.free_voter().await?;
             let page = ask(connection, request.clone()).await?;
-            if let Some(page) = page.filter(|it| !it.replicas.iter().all(unchecked)) {
+            unlogged = if page == Err(Code::ResourceExhausted) { unlogged + 1 } else { 0 };
+            if unlogged == TRIES {
+                let range = so_far.range.id;
+                return Err(Exit::Refused.because(format!(
+                    "no voter of range {range} can write its audit log; see to their logs"
+                )));
+            }
+            if let Some(page) = page.ok().filter(|it| !it.replicas.iter().all(unchecked)) {
                 if page.replicas.iter().filter(|replica| unchecked(replica)).all(given_up) {
                     return Ok(page);
                 }
@@ -253,12 +261,13 @@ impl Walker<'_, '_> {
 async fn ask(
     mut admin: OwnedMutexGuard<Admin>,
     request: pb::CompareRequest,
-) -> Result<Option<pb::CompareResponse>> {
+) -> Result<Result<pb::CompareResponse, Code>> {
     match timeout(PATIENCE, admin.compare(request)).await {
-        Ok(Ok(page)) => Ok(Some(page.into_inner())),
+        Ok(Ok(page)) => Ok(Ok(page.into_inner())),
         Ok(Err(status)) if status.code() == Code::PermissionDenied => {
             Err(Exit::Denied.because(status.message()))
         }
-        _ => Ok(None),
+        Ok(Err(status)) => Ok(Err(tessera_api::trusted_code(&status))),
+        Err(_) => Ok(Err(Code::DeadlineExceeded)),
     }
 }

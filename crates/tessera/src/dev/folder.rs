@@ -14,7 +14,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fmt, io};
 
@@ -79,6 +79,14 @@ impl Folder {
         }
         if_present(fs::remove_file(folder.path.join(LISTING)))?;
         Ok((folder, lock))
+    }
+
+    /// Whether this is the data folder of a dev cluster's node, which stays one when it is started again by hand.
+    pub fn has_node_at(data_dir: &Path) -> bool {
+        data_dir
+            .ancestors()
+            .nth(2)
+            .is_some_and(|folder| folder.join(PLAN).exists() && folder.join(LOCK).exists())
     }
 
     pub fn plan(&self) -> Result<Option<Plan>> {

@@ -85,9 +85,11 @@ fn requests(url: &str, map: &Map, cut: Restored, plans: &[Planned]) -> Vec<pb::L
 /// `None` if the node may only be restarting.
 fn exit_of(status: &Status) -> Option<Exit> {
     match status.code() {
-        Code::FailedPrecondition | Code::Aborted | Code::InvalidArgument | Code::Unimplemented => {
-            Some(Exit::Refused)
-        }
+        Code::FailedPrecondition
+        | Code::Aborted
+        | Code::InvalidArgument
+        | Code::Unimplemented
+        | Code::ResourceExhausted => Some(Exit::Refused),
         Code::PermissionDenied => Some(Exit::Denied),
         _ => None,
     }

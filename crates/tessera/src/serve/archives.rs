@@ -1,10 +1,12 @@
 //! Where a node may send the cluster's rows.
 
+use std::path::Path;
+
 use anyhow::Result;
 use tessera_node::ArchiveAccess;
 
+use crate::dev::Folder;
 use crate::exit::Exit;
-use crate::signals::STARTED_BY_DEV;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Backup")]
@@ -19,12 +21,12 @@ pub struct Archives {
 
 impl Archives {
     /// The URLs are checked here, where an error does not quote them.
-    pub fn access(self) -> Result<ArchiveAccess> {
+    pub fn access(self, data_dir: &Path) -> Result<ArchiveAccess> {
         let urls = self.archives.iter().filter(|url| !url.is_empty());
         let accepted: Result<_, _> = urls.map(|url| url.parse()).collect();
         let accepted =
             accepted.map_err(|error| Exit::Misconfigured.because(format!("--archives: {error}")))?;
-        let has_own_authority = std::env::var_os(STARTED_BY_DEV).is_some();
-        Ok(ArchiveAccess { accepted, uses_machine_role: self.machine_role, has_own_authority })
+        let is_development = Folder::has_node_at(data_dir);
+        Ok(ArchiveAccess { accepted, uses_machine_role: self.machine_role, is_development })
     }
 }

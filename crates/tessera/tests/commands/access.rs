@@ -190,7 +190,7 @@ async fn only_an_admin_changes_the_cluster_and_the_log_says_who() {
         let action = "range split acct/7";
         lines.iter().any(|line| line["who"] == who && line["action"] == action && line["message"] == message)
     };
-    assert!(says("alice (admin)", "done") && says("wallet (read-write)", "failed"), "{lines:?}");
+    assert!(says("alice (admin)", "done") && says("wallet (read-write)", "denied"), "{lines:?}");
 }
 
 #[test]

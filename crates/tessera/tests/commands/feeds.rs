@@ -72,6 +72,46 @@ async fn a_consumer_gets_only_what_its_certificate_may_read_and_the_server_s_giv
     ended.succeeds();
 }
 
+#[test]
+fn neither_an_obstacle_nor_an_error_tells_a_consumer_the_keys_of_others() {
+    let (dev, folder) = (Dev::start("--nodes 3 --ranges 1 --tls"), TempDir::new().unwrap());
+    dev.certify("feed feed1 --host 127.0.0.1");
+    dev.certify("read-only reports --prefix acct/");
+    let command = format!("{} --certs {}", command(&folder), dev.certs("feed1").display());
+    let url = format!("file://{}/archive", folder.path().display());
+    let archive = Archive::open(&url, tessera_archive::Options::new(|_| true)).unwrap();
+    let mut object = archive.slice_writer(Origin { writer: NodeId(1), epoch: Epoch(1), map_hash: 0 });
+    let secret = tessera_model::Key::new("patients/bob");
+    let (low, high) = (Span { end: secret.clone(), ..Span::data() }, Span { start: secret, ..Span::data() });
+    for (span, times) in [(low.clone(), [1, 10, 0]), (low, [10, 20, 7]), (high, [1, 30, 0])] {
+        let [from, to, resumed] = times.map(Timestamp);
+        object.add(Region { span, times: from..to }, resumed, []).unwrap();
+    }
+    archive.put(&mut object.finish().unwrap()).unwrap();
+    let trouble = async |holder, address: &str| {
+        let (tls, prefixes) = (Tls::load(dev.certs(holder)).ok(), vec!["acct/".into()]);
+        let mut feed =
+            Feed::new([address], Options { tls, prefixes, since_unix_ns: 1, ..Options::default() }).unwrap();
+        loop {
+            match feed.next().await.map_or_else(|error| error.to_string(), |batch| batch.obstacle) {
+                words if words.is_empty() => {}
+                words => return words,
+            }
+        }
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (option, cause) in [("", "were resumed"), (" --acknowledge 7", "lacks the writes")] {
+        let (_server, address) = serve(&format!("{command}{option}"));
+        for holder in ["admin", "reports"] {
+            let words = runtime.block_on(trouble(holder, &address));
+            assert!(
+                words.contains(cause) && words.contains("patients") == (holder == "admin"),
+                "{holder}: {words}"
+            );
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_caller_has_only_so_many_feeds_and_one_that_is_closed_makes_room() {
     let folder = TempDir::new().unwrap();

@@ -104,6 +104,12 @@ impl Process {
         Self::launch(arguments, &[], Some(log.into()))
     }
 
+    pub fn start_with_open_files<'a>(arguments: impl IntoIterator<Item = &'a str>, limit: u32) -> Self {
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", &format!(r#"ulimit -n {limit} && exec "$0" "$@""#), env!("CARGO_BIN_EXE_tessera")]);
+        Self::launch_by(shell, arguments, &[], None)
+    }
+
     pub fn pid(&self) -> Pid {
         Pid::from_child(&self.child)
     }
@@ -113,9 +119,17 @@ impl Process {
         variables: &[(&str, &str)],
         log: Option<fs::File>,
     ) -> Self {
+        Self::launch_by(Command::new(env!("CARGO_BIN_EXE_tessera")), arguments, variables, log)
+    }
+
+    fn launch_by<'a>(
+        mut command: Command,
+        arguments: impl IntoIterator<Item = &'a str>,
+        variables: &[(&str, &str)],
+        log: Option<fs::File>,
+    ) -> Self {
         let output = TempDir::new().unwrap();
         let file = |name| fs::File::create(output.path().join(name)).unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tessera"));
         command
             .args(arguments)
             .env_clear()

@@ -86,6 +86,8 @@ pub(crate) enum Fault {
         disk: Box<Shelved>,
         present: Option<Shelved>,
     },
+    /// The node starts again on the same disk, for this reason.
+    Restart(String),
     /// The store is damaged, but the journal holds all promises. The node repairs it and starts again as itself.
     Damaged(tessera_store::Error),
     Fatal(Error),
@@ -125,6 +127,7 @@ impl From<Exit> for Fault {
         match exit {
             Exit::RolledBack { disk, .. } | Exit::Condemned(disk) => Self::Exposed(exit.to_string(), disk),
             Exit::Reinstate { disk, present } => Self::Reinstated { disk, present },
+            Exit::PassesOver => Self::Restart(exit.to_string()),
             Exit::Disowned => Self::Untrusted(exit.to_string()),
             Exit::Removed
             | Exit::Refused(_)

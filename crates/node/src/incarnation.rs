@@ -29,6 +29,13 @@ impl Process {
                     reinstated = None;
                     self.set_aside(&reason, None)
                 }
+                Err(Fault::Restart(reason)) => {
+                    self.publish(None);
+                    warn!(
+                        "{reason}. The node starts again, and asks its fellow replicas what it may have missed"
+                    );
+                    Ok(())
+                }
                 Err(Fault::Exposed(reason, disk)) => self.set_aside(&reason, Some(disk)),
                 Err(Fault::Reinstated { disk, present }) => {
                     self.take_back(*disk, present).map(|is_back| reinstated = is_back.then_some(*disk))

@@ -3,6 +3,7 @@
 //! A member gathers it from packets, and a replica acts on it in `restart` and `quarantine`.
 
 pub(crate) mod acknowledgement;
+pub(crate) mod idle;
 pub(crate) mod incarnation;
 pub(crate) mod timestamp_cache;
 pub(crate) mod token;

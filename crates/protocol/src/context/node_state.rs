@@ -1,18 +1,23 @@
 //! The state of which a node has only one, since it follows one sequence of incarnations or packets, or describes one disk.
 
-use tessera_model::{Instant, RangeId};
+use tessera_map::ClusterVersion;
+use tessera_model::{Instant, NodeId, RangeId};
 
+use super::Context;
 use super::quotas::Quotas;
 use crate::disk::Headroom;
 use crate::flow::{LagGauge, RoundGauge};
 use crate::format::envelope::Plight;
+use crate::format::fact::Fact;
 use crate::peers::Links;
-use crate::trust::incarnation::Chain;
+use crate::trust::idle::IdleStarts;
+use crate::trust::incarnation::{Chain, LastSeen};
 use crate::trust::token::TokenClaim;
 
 pub(crate) struct NodeState {
     pub chain: Chain,
     pub token: TokenClaim,
+    pub idle_starts: IdleStarts,
     pub links: Links,
     pub quotas: Quotas,
     pub headroom: Headroom,
@@ -32,6 +37,7 @@ impl NodeState {
         Self {
             chain: Chain::default(),
             token: TokenClaim::default(),
+            idle_starts: IdleStarts::default(),
             links: Links::default(),
             quotas: Quotas::default(),
             headroom: Headroom::Ample,
@@ -41,6 +47,15 @@ impl NodeState {
             disturbed_at: now,
             lag_gauge: LagGauge::default(),
             round_gauge: RoundGauge::default(),
+        }
+    }
+}
+
+impl Context {
+    /// Journals that the latest start of this node or a peer is idle, or with `None` that it is not.
+    pub fn note_idleness(&mut self, node: NodeId, last_active: Option<LastSeen>) {
+        if self.map.version() >= ClusterVersion::V9 && self.node.idle_starts.set(node, last_active) {
+            self.write(Fact::Idle(node, last_active));
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::disk::Headroom;
 use crate::flow::admission::ScanQueue;
 use crate::format::message::{Message, Messages, Packed, Sealed};
 use crate::trust::acknowledgement::{Acknowledgement, PacketStamp};
+use crate::trust::idle::Idleness;
 use crate::trust::incarnation::{Chain, LastSeen, Restarts};
 
 /// All that one node has to say to another in one turn. Envelopes may be lost, repeated or
@@ -56,8 +57,7 @@ pub(crate) struct Packet {
     pub sender: LastSeen,
     /// Sent until the recipient shows that it has met this incarnation.
     pub chain: Option<Chain>,
-    /// This incarnation has had a packet from the recipient, and so runs at the member's address.
-    pub has_heard: bool,
+    pub starts: Starts,
     /// What the sender remembers of the recipient. The incarnation in it is on the sender's disk.
     pub recipient: Option<LastSeen>,
     pub acknowledgement: Acknowledgement,
@@ -79,6 +79,33 @@ pub(crate) struct Packet {
     pub stranded: Vec<(RangeId, Plight)>,
     pub scan_queue: ScanQueue,
     pub messages: Sealed,
+}
+
+/// Whether the sender's incarnation has had a packet from the recipient, and so runs at the member's address. That is a
+/// `bool` up to cluster version 8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Starts {
+    HasNotHeard,
+    HasHeard,
+    WithIdleness(bool, Box<Idleness>),
+}
+
+impl Starts {
+    pub fn new(has_heard: bool, idleness: Idleness) -> Self {
+        match has_heard {
+            _ if idleness != Idleness::default() => Self::WithIdleness(has_heard, Box::new(idleness)),
+            false => Self::HasNotHeard,
+            true => Self::HasHeard,
+        }
+    }
+
+    pub fn has_heard(&self) -> bool {
+        matches!(self, Self::HasHeard | Self::WithIdleness(true, _))
+    }
+
+    pub fn idleness(&self) -> Idleness {
+        if let Self::WithIdleness(_, idleness) = self { **idleness } else { Idleness::default() }
+    }
 }
 
 /// Those of the sender's map, which show that no node that they removed has made it.

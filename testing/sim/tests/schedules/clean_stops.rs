@@ -22,7 +22,11 @@ fn reboot(cluster: &mut Script, machine: u32) {
 
 /// 2 has stopped cleanly, and a snapshot was taken of its disk.
 fn with_a_snapshot(replicas: &[u32]) -> Script {
-    let mut cluster = strict(replicas);
+    with_a_snapshot_at(Versions::Newest, replicas)
+}
+
+fn with_a_snapshot_at(versions: Versions, replicas: &[u32]) -> Script {
+    let mut cluster = strict_at(versions, replicas);
     cluster.run_for(ms(10));
     cluster.stop(2);
     cluster.back_up(2);
@@ -372,8 +376,8 @@ fn the_word_for_reboots_that_the_system_range_needs_also_ends_every_wait_for_a_t
 }
 
 /// Only 1 meets the first starts, which cannot vote. The snapshot has just started, and 1 is cut off.
-fn after_starts_that_never_voted(starts: usize) -> Script {
-    let mut cluster = with_a_snapshot(&[1, 2, 3]);
+fn after_starts_that_never_voted(versions: Versions, starts: usize) -> Script {
+    let mut cluster = with_a_snapshot_at(versions, &[1, 2, 3]);
     let apart = cluster.isolate(&[1, 2]);
     for _ in 0..starts {
         cluster.start(2);
@@ -389,18 +393,23 @@ fn after_starts_that_never_voted(starts: usize) -> Script {
 }
 
 /// The snapshot then uses the token, and commits without 1.
-fn beside_starts_that_never_voted(starts: usize) -> Script {
-    let mut cluster = after_starts_that_never_voted(starts);
+fn beside_starts_that_never_voted(versions: Versions, starts: usize) -> Script {
+    let mut cluster = after_starts_that_never_voted(versions, starts);
     assert!(serves(&mut cluster, 2));
     cluster.commit(2, &["k0"]);
     cluster
 }
 
+/// Version 8 sets the snapshot aside when 1 returns, and version 9 passes over the starts that 1 has met.
+fn versions_and_starts() -> impl Iterator<Item = (Versions, usize)> {
+    LAST_TWO.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)])
+}
+
 /// The range may refuse writes while it recovers an attempt from before, but not for long.
 #[test]
 fn the_disk_that_used_the_token_commits_within_a_second_of_being_ready() {
-    for starts in [1, 2] {
-        let mut cluster = after_starts_that_never_voted(starts);
+    for (versions, starts) in versions_and_starts() {
+        let mut cluster = after_starts_that_never_voted(versions, starts);
         cluster.run_until(|cluster| cluster.report(2).serving);
         let has_committed = (0..20).any(|_| {
             let call = cluster.append(2, &["k0"]);
@@ -416,7 +425,7 @@ fn the_disk_that_used_the_token_commits_within_a_second_of_being_ready() {
         assert_eq!(written.matches(',').count(), 2);
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert!(cluster.count(Event::RollbackFound) > 0);
+        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Previous);
         assert_eq!(cluster.count(Event::RangeHalted), 0);
         assert_eq!(cluster.read(1, "k0"), written);
         cluster.finish();
@@ -440,14 +449,16 @@ fn a_start_that_lost_the_token_halts_nothing_when_its_witness_returns() {
             }
         },
     ];
-    for (story, starts) in stories.into_iter().flat_map(|story| [(story, 1), (story, 2)]) {
-        let mut cluster = beside_starts_that_never_voted(starts);
+    for (story, (versions, starts)) in
+        stories.into_iter().flat_map(|story| versions_and_starts().map(move |it| (story, it)))
+    {
+        let mut cluster = beside_starts_that_never_voted(versions, starts);
         story(&mut cluster);
         cluster.start(2);
         assert!(serves(&mut cluster, 2));
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert!(cluster.count(Event::RollbackFound) > 0);
+        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Previous);
         assert_eq!(cluster.count(Event::RangeHalted), 0);
         cluster.commit(1, &["k0"]);
         assert_eq!(cluster.read(1, "k0"), "1,2,3,");
@@ -457,18 +468,20 @@ fn a_start_that_lost_the_token_halts_nothing_when_its_witness_returns() {
 
 #[test]
 fn a_write_outlasts_the_disk_that_used_the_token_while_its_other_voter_is_down() {
-    let mut cluster = beside_starts_that_never_voted(1);
-    cluster.kill(3);
-    cluster.lift_all();
-    cluster.run_for(ms(5000));
-    assert!(cluster.count(Event::RollbackFound) > 0);
-    let read = cluster.get(1, &["k0"]);
-    assert!(cluster.await_reply(read).is_err());
-    cluster.start(3);
-    assert!(serves(&mut cluster, 3));
-    cluster.commit(1, &["k0"]);
-    assert_eq!(cluster.read(1, "k0"), "1,2,3,");
-    cluster.finish();
+    for versions in LAST_TWO {
+        let mut cluster = beside_starts_that_never_voted(versions, 1);
+        cluster.kill(3);
+        cluster.lift_all();
+        cluster.run_for(ms(5000));
+        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Previous);
+        let read = cluster.get(1, &["k0"]);
+        assert!(cluster.await_reply(read).is_err());
+        cluster.start(3);
+        assert!(serves(&mut cluster, 3));
+        cluster.commit(1, &["k0"]);
+        assert_eq!(cluster.read(1, "k0"), "1,2,3,");
+        cluster.finish();
+    }
 }
 
 /// The copy is made after the token was used, so nothing keeps it from voting.

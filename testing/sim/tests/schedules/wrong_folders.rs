@@ -34,8 +34,8 @@ fn the_first_packets_of_a_start_are_read_once_it_has_shown_where_it_runs() {
 }
 
 /// 1 and 2 have a write that 3 lacks, and 1 is away. 2 waits on an old disk, and is then started on its own.
-fn back_on_the_right_disk() -> Script {
-    let mut cluster = strict(&[1, 2, 3]);
+fn back_on_the_right_disk_at(versions: Versions) -> Script {
+    let mut cluster = strict_at(versions, &[1, 2, 3]);
     cluster.run_for(ms(10));
     cluster.back_up(2);
     let missed = cluster.isolate(&[3]);
@@ -51,6 +51,12 @@ fn back_on_the_right_disk() -> Script {
     }
     cluster.swap_disks(2);
     cluster.start(2);
+    cluster
+}
+
+/// Version 8 cannot tell that the old disk has only waited, and so sets the right one aside.
+fn back_on_the_right_disk() -> Script {
+    let mut cluster = back_on_the_right_disk_at(Versions::Previous);
     assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
     cluster
 }
@@ -71,9 +77,14 @@ fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
 }
 
 #[test]
-#[should_panic(expected = "a sound disk was set aside")]
 fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
-    assert!(!back_on_the_right_disk().report(2).candidate, "a sound disk was set aside");
+    let mut cluster = back_on_the_right_disk_at(Versions::Newest);
+    assert!(!serves(&mut cluster, 2), "the old disk may have gone on with 1");
+    assert!(!cluster.report(2).candidate, "a sound disk was set aside");
+    cluster.start(1);
+    assert!(serves(&mut cluster, 2));
+    assert_eq!((cluster.report(2).id, cluster.read(3, "k0")), (Some(NodeId(2)), "1,2,".into()));
+    cluster.finish();
 }
 
 #[test]

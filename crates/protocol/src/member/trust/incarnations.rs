@@ -6,14 +6,15 @@ use std::collections::VecDeque;
 use tessera_map::Map;
 use tessera_model::{Instant, NodeId, Position};
 
+use super::idle_starts::PassedOver;
 use crate::context::Context;
-use crate::format::envelope::Packet;
+use crate::format::envelope::{Packet, Starts};
 use crate::format::message::Message;
 use crate::journal::Fact;
 use crate::member::Member;
 use crate::peers::Session;
 use crate::report::Event;
-use crate::trust::incarnation::{Anchor, AnchorKey, Author, LastSeen, Restarts, Shelved, Trust};
+use crate::trust::incarnation::{Anchor, AnchorKey, Author, Chain, LastSeen, Restarts, Shelved, Trust};
 use crate::trust::token::UsedTokens;
 use crate::{Exit, HashMap, Overrule};
 
@@ -35,6 +36,7 @@ pub(in crate::member) struct Incarnations {
     /// ranges must halt.
     pub exposed_by: Option<(String, LastSeen)>,
     pub used_tokens: UsedTokens,
+    pub passed_over: PassedOver,
     /// Where the last incarnation ended, if the anchor has proved that.
     whole_at: Option<LastSeen>,
     /// The packets of new incarnations that have yet to show that they run at their members' addresses.
@@ -54,10 +56,11 @@ impl Incarnations {
     /// The next of those for which this packet is the proof.
     pub fn release(&mut self, proof: &Packet) -> Option<Box<Packet>> {
         let is_proved = |held: &Packet| {
-            proof.has_heard && (held.from, held.sender.incarnation) == (proof.from, proof.sender.incarnation)
+            proof.starts.has_heard()
+                && (held.from, held.sender.incarnation) == (proof.from, proof.sender.incarnation)
         };
         let mut packet = self.held.remove(self.held.iter().position(|held| is_proved(held))?)?;
-        packet.has_heard = true;
+        packet.starts = Starts::new(true, packet.starts.idleness());
         Some(packet)
     }
 }
@@ -70,7 +73,9 @@ pub(in crate::member) fn is_remembered(map: &Map, node: NodeId) -> bool {
 impl Member {
     /// R14, both ways. Returns the packet if it may be read.
     pub(in crate::member) fn check_incarnations(&mut self, packet: Box<Packet>) -> Option<Box<Packet>> {
-        if packet.recipient.is_some_and(|seen| self.is_exposed_by(&packet, seen)) {
+        if packet.recipient.is_some_and(|seen| self.is_exposed_by(&packet, seen))
+            || self.restarts_after().is_some()
+        {
             return None;
         }
         if packet.chain.is_some() || packet.restarts.is_some() {
@@ -87,24 +92,34 @@ impl Member {
         if !std::mem::replace(&mut link.session.has_met_us, has_met_us) && has_met_us {
             self.replicas.on_met();
         }
+        let (idleness, idle_starts) = (packet.starts.idleness(), &node.idle_starts);
+        let mut last_active = idle_starts.last_active(from);
+        let follows = |known, chain: &Chain| {
+            chain.follows(known, packet.sender.last_heard)
+                || known.number <= idleness.passed_over
+                    && idle_starts
+                        .last_active(from)
+                        .is_some_and(|point| chain.follows(point, packet.sender.last_heard))
+        };
         let is_readable = match (&mut link.session.last_seen, &packet.chain) {
             (Some((known, _)), _)
                 if known.incarnation == packet.sender.incarnation && !packet.sender.is_behind(*known) =>
             {
                 *known = packet.sender;
+                last_active = idleness.sender.and(last_active);
                 true
             }
             // It is an old packet, or from a machine that was set back. The answer tells the sender which.
             (Some((known, _)), _) if known.incarnation == packet.sender.incarnation => false,
             // A copy of a folder that runs beside its node can write, but the answers go to the node.
-            (_, Some(_)) if packet.sender.number > 0 && !packet.has_heard => {
+            (_, Some(_)) if packet.sender.number > 0 && !packet.starts.has_heard() => {
                 context.write_to(from);
                 self.incarnations.hold(packet);
                 return None;
             }
-            (known, Some(chain))
-                if known.is_none_or(|(known, _)| chain.follows(known, packet.sender.last_heard)) =>
-            {
+            (known, Some(chain)) if known.is_none_or(|(known, _)| follows(known, chain)) => {
+                let earlier = known.map(|(known, _)| known);
+                last_active = idleness.sender.map(|point| idle_starts.with_last_note(from, earlier, point));
                 let position =
                     context.journal.write(context.clock.monotonic(), &Fact::Sighted(from, packet.sender));
                 link.begin_session(Session {
@@ -120,6 +135,7 @@ impl Member {
         };
         // The sender would not read that answer under a map that lacks one of its removal secrets.
         link.session.ask_for_news |= !is_readable && packet.epoch > context.map.epoch();
+        context.note_idleness(from, last_active);
         if !is_readable || owes_proof {
             context.write_to(from);
         }
@@ -147,9 +163,13 @@ impl Member {
         if !is_rolled_back && !has_strayed && context.node.chain.contains(seen) {
             return false;
         }
-        context.count(Event::RollbackFound);
         self.take_queued();
+        if !(is_rolled_back || has_strayed) && self.may_pass_over(packet, seen) {
+            self.pass_over(seen);
+            return false;
+        }
         let context = &mut self.context;
+        context.count(Event::RollbackFound);
         // An operator who took the disk back knew that it lacks something, but not what an absent holder has.
         let is_pardoned = context.node.chain.is_reinstated_after(seen);
         if self.incarnations.exposed_by.is_none() {

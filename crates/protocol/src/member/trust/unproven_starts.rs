@@ -49,7 +49,7 @@ impl Member {
                     replicas.suspect_disk(context);
                     incarnations.arrive(context, Some(unproven_start), false);
                 }
-            } else if node != packet.from || packet.has_heard {
+            } else if node != packet.from || packet.starts.has_heard() {
                 // Without that proof, the sender may be a copy that runs beside its node.
                 self.note_unconfirmed_start(packet.from, node, unproven_start);
                 self.incarnations.note_unproven_start(&mut self.context, node, unproven_start);

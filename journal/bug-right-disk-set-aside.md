@@ -17,9 +17,7 @@ The note that names the disk was first written after the disk had been moved, so
 
 **Why it needs an operator.** The peer knows only that the other life had not voted when it last wrote. That life may have gone on with the replica that is now absent.
 
-**What is left.** The sound disk is still set aside, which breaks the letter of the promise that none is. `the_right_disk_keeps_its_place_after_an_old_one_has_only_waited` shows that, and is expected to fail.
-Beside an absent replica the disk must not vote, for the reason above. With all replicas up it could stay, if every holder of every range of either life said that the other life had done nothing. That was not built.
-The old copy may hold ranges that the right disk has never heard of, a peer has so far needed to remember only one line of boots, and a mistake here would let an old disk vote. The present cost is one refill, or one command.
+**What was left.** The sound disk was still set aside, at the cost of one refill or one command. From cluster version 9 on, [it keeps its place](bug-a-start-that-never-voted-halts-ranges.md).
 
 ## A life that only waits could stay unknown
 

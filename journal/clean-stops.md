@@ -65,7 +65,7 @@ With `--only absence`, seed 4 catches a token that proves its disk before it is 
 ## What it costs
 
 - **A clean restart without a reboot now needs the system range or every voter.** If it has neither, a range waits that did not before. A node that knows the system range to be down leaves no token, which spares most such cases.
-- A kill in the second between the use of the token and the end of recollection brings back the need for a word.
+- A kill in the second between the use of the token and the end of recollection brought back the need for a word, until [that was mended](bug-a-kill-just-after-a-planned-reboot-needs-an-operator.md).
 - A start that follows a clean stop is an arrival, so `is_cut_short_unnoticed` no longer sees through it. The other two signs of a machine that was set back with its memory remain.
 - A stop takes two more syncs. It took 0.11 s in all, and every range had committed again 1.7 s later, on a busy host.
 

@@ -57,6 +57,7 @@ pub(crate) struct Packet {
     pub sender: LastSeen,
     /// Sent until the recipient shows that it has met this incarnation.
     pub chain: Option<Chain>,
+    #[serde(rename = "has_heard")]
     pub starts: Starts,
     /// What the sender remembers of the recipient. The incarnation in it is on the sender's disk.
     pub recipient: Option<LastSeen>,

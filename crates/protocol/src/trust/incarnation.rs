@@ -69,6 +69,10 @@ impl UnprovenStart {
         Self { rank: earlier.map_or(0, |earlier| earlier.rank).saturating_add(step), incarnation }
     }
 
+    pub fn incarnation(self) -> IncarnationId {
+        self.incarnation
+    }
+
     pub fn outranks(self, other: Option<Self>) -> bool {
         other.is_none_or(|other| other.rank < self.rank)
     }

@@ -8,6 +8,8 @@
 //! The token is journaled twice. The anchor cannot cover an incarnation's last batch, so it covers an *announcement*, which binds
 //! the next start as the token does and proves nothing.
 //!
+//! A kill does not end the proof. It holds for as long as the anchor links each start to the one that followed the stop.
+//!
 //! `journal/clean-stops.md` has the argument.
 
 use std::collections::BTreeSet;
@@ -18,7 +20,7 @@ use tessera_model::{
     Transaction, Value, Verdict,
 };
 
-use super::incarnation::{Chain, LastSeen};
+use super::incarnation::{Chain, LastSeen, Trust, UnprovenStart};
 
 const KEY_PREFIX: &[u8] = b"\xfftoken";
 
@@ -88,7 +90,10 @@ pub(crate) enum User {
 #[derive(Default)]
 pub(crate) struct TokenClaim {
     unused: Option<StopToken>,
-    /// This incarnation is the next after the clean stop. The token says nothing of what any incarnation in between has promised.
+    /// The last token, if this disk has used it up and it still proves the disk.
+    used: Option<StopToken>,
+    /// This incarnation is the next after the clean stop, or the anchor has proved each start since that one. The token
+    /// itself says nothing of what any incarnation in between has promised.
     follows_stop: bool,
     /// The batch in which this incarnation has announced a token of its own.
     announced_at: Option<Position>,
@@ -107,7 +112,16 @@ enum Step {
 
 impl TokenClaim {
     pub fn restore(&mut self, unused: Option<StopToken>) {
-        self.unused = unused;
+        (self.unused, self.used) = (unused, None);
+    }
+
+    pub fn restore_use(&mut self, number: u64) {
+        self.used = self.unused.take_if(|token| token.number == number).or(self.used);
+    }
+
+    /// What the journal must keep. The use of a token is journaled after it.
+    pub fn saved(&self) -> Option<StopToken> {
+        self.unused.or(self.used)
     }
 
     pub fn unused(&self) -> Option<StopToken> {
@@ -118,16 +132,28 @@ impl TokenClaim {
         self.unused.filter(|_| !self.is_announced())
     }
 
-    /// Call it after the replay, before the chain has the new incarnation. Returns whether the token is the last incarnation's.
-    pub fn begin_incarnation(&mut self, chain: &Chain) -> bool {
-        let fresh = self.unused.filter(|token| token.number == chain.current().number);
-        self.follows_stop = fresh.is_some_and(|token| token.is_final);
-        fresh.is_some()
+    /// Call it after the replay, before the chain has the new incarnation. If the anchor has proved this start, it has
+    /// proved all since `last_unproven`. Returns whether the token is the last incarnation's.
+    pub fn begin_incarnation(
+        &mut self,
+        chain: &Chain,
+        trust: Trust,
+        last_unproven: Option<UnprovenStart>,
+    ) -> bool {
+        let is_fresh = |token: StopToken| token.number == chain.current().number;
+        let is_linked = |token: StopToken| {
+            let starts = chain.numbered(token.number + 1).zip(last_unproven);
+            trust == Trust::Whole && starts.is_some_and(|(next, last)| next.id == last.incarnation())
+        };
+        self.follows_stop =
+            self.saved().is_some_and(|token| token.is_final && (is_fresh(token) || is_linked(token)));
+        self.used = self.used.filter(|_| self.follows_stop);
+        self.unused.is_some_and(is_fresh)
     }
 
     pub fn announce(&mut self, chain: &Chain, batch: Position) {
         self.unused = Some(StopToken { number: chain.current().number, is_final: false, is_waived: false });
-        self.announced_at = Some(batch);
+        (self.announced_at, self.used) = (Some(batch), None);
     }
 
     pub fn is_announced(&self) -> bool {
@@ -204,6 +230,7 @@ impl TokenClaim {
         };
         self.unused = None;
         self.follows_stop &= user == User::ThisDisk;
+        self.used = self.follows_stop.then_some(token);
         Some(user)
     }
 }
@@ -224,7 +251,7 @@ mod tests {
             let (mut claim, mut chain) = (TokenClaim::default(), Chain::default());
             (0..=number).for_each(|_| chain.push(chain.successor(IncarnationId(0), Position(1), None)));
             claim.restore(Some(StopToken { number, is_final: true, is_waived: false }));
-            claim.begin_incarnation(&chain);
+            claim.begin_incarnation(&chain, Trust::Unproven, None);
             chain.push(chain.successor(IncarnationId(id), Position(2), None));
             Self(claim, chain)
         }

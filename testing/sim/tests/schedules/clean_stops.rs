@@ -56,6 +56,58 @@ fn a_clean_reboot_beside_a_dead_replica_needs_no_word_however_often() {
 }
 
 #[test]
+fn a_planned_reboot_needs_no_word_however_soon_the_node_is_ended_again() {
+    let moments = (0..30).map(|step| Duration::from_micros(200) * step).chain([20, 300, 900].map(ms));
+    for (index, moment) in moments.enumerate() {
+        for end in [Script::kill, Script::stop] {
+            let mut cluster = strict_at(LAST_TWO[index % 2], &[1, 2, 3]);
+            cluster.crash(1);
+            reboot(&mut cluster, 2);
+            for _ in 0..=index % 3 {
+                cluster.run_for(moment);
+                end(&mut cluster, 2);
+                cluster.start(2);
+            }
+            assert!(serves(&mut cluster, 2), "{moment:?}");
+            cluster.commit(3, &["k0"]);
+        }
+    }
+}
+
+#[test]
+fn a_planned_reboot_may_follow_another_that_still_waits_for_the_dead_replica() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.crash(1);
+    reboot(&mut cluster, 2);
+    cluster.run_for(ms(300));
+    assert!(!cluster.report(2).serving);
+    reboot(&mut cluster, 2);
+    assert!(serves(&mut cluster, 2));
+    cluster.finish();
+}
+
+/// The snapshot has used the token, and is from before the write.
+#[test]
+fn a_kill_does_not_bring_back_the_proof_that_a_reboot_has_ended() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let absence = cluster.isolate(&[1]);
+    reboot(&mut cluster, 2);
+    cluster.run_for(ms(300));
+    cluster.isolate(&[1, 2]);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.lift(absence);
+    assert!(serves(&mut cluster, 2));
+    cluster.commit(1, &["k0"]);
+    restore(&mut cluster);
+    cluster.run_for(ms(100));
+    cluster.kill(2);
+    cluster.start(2);
+    has_both_writes_or_refuses(&mut cluster);
+    cluster.finish();
+}
+
+#[test]
 fn both_survivors_may_reboot_cleanly_at_once() {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.crash(1);

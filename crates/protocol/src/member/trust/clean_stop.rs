@@ -33,7 +33,7 @@ impl Member {
         let context = &self.context;
         // A new token would end the doubts of this incarnation along with those of the next.
         let is_sure_of_disk = context.node.token.unused().is_none()
-            && !self.replicas.are_unproven()
+            && !self.replicas.are_unproven(context)
             && self.incarnations.exposed_by.is_none();
         // One that cannot be used up would only hold back a start that has its anchor.
         let is_of_use = context.map.settings().strict_restarts
@@ -57,8 +57,8 @@ impl Member {
                 None => self.context.agenda.wake(retry_at, Timer::Token),
                 Some(User::ThisDisk) => {
                     self.incarnations.used_tokens.insert(token.number());
-                    self.context.write(Fact::TokenUsed(token.number()));
                     self.save_token();
+                    self.context.write(Fact::TokenUsed(token.number()));
                 }
                 Some(User::Another) => {
                     self.replicas.suspect_disk(&mut self.context);
@@ -98,15 +98,15 @@ impl Member {
 
     /// After a checkpoint.
     pub(in crate::member) fn repeat_token(&mut self) {
+        if self.context.node.token.saved().is_some() {
+            self.save_token();
+        }
         for number in self.incarnations.used_tokens.keep_within(&self.context.node.chain) {
             self.context.write(Fact::TokenUsed(number));
-        }
-        if self.context.node.token.unused().is_some() {
-            self.save_token();
         }
     }
 
     fn save_token(&mut self) {
-        self.context.write(Fact::StopToken(self.context.node.token.unused()));
+        self.context.write(Fact::StopToken(self.context.node.token.saved()));
     }
 }

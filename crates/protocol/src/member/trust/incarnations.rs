@@ -37,8 +37,8 @@ pub(in crate::member) struct Incarnations {
     pub exposed_by: Option<(String, LastSeen)>,
     pub used_tokens: UsedTokens,
     pub passed_over: PassedOver,
-    /// Where the last incarnation ended, if the anchor has proved that.
-    whole_at: Option<LastSeen>,
+    /// What the anchor says until this incarnation is synced.
+    first_anchor: Option<Anchor>,
     /// The packets of new incarnations that have yet to show that they run at their members' addresses.
     held: VecDeque<Box<Packet>>,
 }
@@ -178,9 +178,11 @@ impl Member {
             let lost_token = self.incarnations.used_tokens.explain(seen, last_heard, &context.node.chain);
             // Otherwise the token has bound no start, or others have run in this disk's place.
             let was_barred = lost_token && context.map.settings().strict_restarts && !is_pardoned;
+            let last_active = packet.starts.idleness().recipient;
+            let lacked = last_active.filter(|&point| !context.node.chain.contains(point)).unwrap_or(seen);
             self.replicas.halt_those_spoilt_since(
                 context,
-                context.node.chain.first_after_losing(seen),
+                context.node.chain.first_after_losing(lacked),
                 was_barred,
                 is_concerned,
             );
@@ -225,13 +227,12 @@ impl Member {
         Some(Author { member: self.anchor_key(), incarnation: incarnation.id, first: incarnation.start })
     }
 
-    /// Until its incarnation is synced, only a disk that is whole has an anchor. The doubts of any other are in that batch.
     pub fn anchor(&self, synced: Position) -> Option<Anchor> {
         let incarnation = self.context.node.chain.current();
         if synced >= incarnation.start {
             Some(Anchor { reached: incarnation.at(synced), next: None })
         } else {
-            self.incarnations.whole_at.map(|reached| Anchor { reached, next: Some(incarnation.id) })
+            self.incarnations.first_anchor
         }
     }
 
@@ -245,8 +246,18 @@ impl Member {
             .unproven_starts
             .get(&self.context.me)
             .is_some_and(|own| own.has_last_rank());
+        // A start that finds no anchor leaves one that names only itself, so a kill cannot pass for another reboot. Its doubts
+        // are in one batch with its name. If that batch is lost, there is still no anchor.
+        let naming_only =
+            |id| Anchor { reached: chain.successor(id, last.next(), None).at(last), next: Some(id) };
+        let anchor = anchor.filter(|&anchor| anchor != naming_only(anchor.reached.incarnation));
         let trust = if may_be_left { Trust::Suspect } else { chain.trust(last, anchor, copied) };
-        self.incarnations.whole_at = (trust == Trust::Whole).then(|| chain.current().at(last));
+        let id = self.context.incarnation;
+        self.incarnations.first_anchor = match trust {
+            Trust::Whole => Some(Anchor { reached: chain.current().at(last), next: Some(id) }),
+            Trust::Unproven if anchor.is_none() => Some(naming_only(id)),
+            Trust::Unproven | Trust::Suspect => None,
+        };
         trust
     }
 

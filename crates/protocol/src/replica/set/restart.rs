@@ -41,8 +41,10 @@ impl Replicas {
         self.reports(context).iter().any(|report| report.doubt.is_some())
     }
 
-    pub fn are_unproven(&self) -> bool {
-        self.all.values().flat_map(|replica| &replica.recollection).any(|it| it.trust() == Trust::Unproven)
+    pub fn are_unproven(&self, context: &Context) -> bool {
+        (self.all.values()).any(|replica| {
+            replica.recollection.as_ref().is_some_and(|it| it.is_unproven(context, &replica.group))
+        })
     }
 
     pub fn all_vouched(&self) -> bool {

@@ -2,11 +2,12 @@
 //!
 //! Any node will do, and any may be dead or frozen, so every call has a short limit and a command
 //! that waits carries on through another node. A member that cannot be dialled, as from outside a load balancer,
-//! is reached through the node that gave the first map.
+//! is reached through the node that gave the first map. One whose new address the map has yet to get is reached there if
+//! the operator names it.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Chain, Result};
@@ -113,6 +114,10 @@ pub struct Cluster {
     short_patience: Duration,
     /// No node has reported in that time, but some have in a longer one.
     is_distant: AtomicBool,
+    /// The addresses that the operator has named.
+    named: Vec<String>,
+    /// The members that have answered at one of those, and not where the map says.
+    moved: Mutex<BTreeMap<NodeId, String>>,
 }
 
 impl Cluster {
@@ -135,6 +140,8 @@ impl Cluster {
                         map,
                         short_patience,
                         is_distant: false.into(),
+                        named: addresses.to_vec(),
+                        moved: Mutex::default(),
                     });
                 }
                 Ok(Some((_, _, Err(status)))) if status.code() == Code::PermissionDenied => {
@@ -208,7 +215,7 @@ impl Cluster {
                 });
             };
             let member = self.map.member(node).expect("it was asked");
-            (self.address, self.map) = (member.profile.client_address.to_string(), map);
+            (self.address, self.map) = (self.address_of(member), map);
         }
     }
 
@@ -333,11 +340,27 @@ impl Cluster {
             namesake(member).is_none_or(|it| it.profile.client_address != member.profile.client_address)
         });
         let members: Vec<_> = self.present().chain(unreplaced).filter(|member| wanted(member.id)).collect();
-        let addresses = members.iter().map(|member| &member.profile.client_address);
-        let answers =
-            ask_each(addresses, limit, async |admin| admin.report(pb::ReportRequest { brief: false }).await);
+        let mut addresses = Vec::from_iter(members.iter().map(|member| &*member.profile.client_address));
+        let report = async |admin: &mut Admin| admin.report(pb::ReportRequest { brief: false }).await;
+        let mut answers = ask_each(&addresses, limit, report).await;
+        let is_in_place = |(member, answer): (&&Member, &Result<pb::ReportResponse, Status>)| {
+            answer.as_ref().is_ok_and(|report| report.name == member.profile.name)
+        };
+        if !members.iter().zip(&answers).all(is_in_place) {
+            let unasked =
+                Vec::from_iter(self.named.iter().map(String::as_str).filter(|it| !addresses.contains(it)));
+            answers.extend(ask_each(&unasked, limit, report).await);
+            addresses.extend(unasked);
+        }
+        let named = addresses
+            .into_iter()
+            .zip(&answers)
+            .filter(|(address, _)| self.named.iter().any(|it| it == address));
+        let named = Vec::from_iter(
+            named.filter_map(|(address, answer)| Some((address, answer.as_ref().ok()?.clone()))),
+        );
         let (mut reports, mut strangers) = (Reports::new(), Strangers::new());
-        for (member, answer) in members.iter().zip(answers.await) {
+        for (member, answer) in members.iter().zip(answers) {
             let has_come_back = |report: &pb::ReportResponse| {
                 self.rejoinable().any(|lost| lost.id.0 == report.member && lost.profile.name == report.name)
             };
@@ -360,7 +383,28 @@ impl Cluster {
                 Err(_) => {}
             }
         }
+        // The map gets a new address only through the system range, which may be waiting for an operator.
+        for (address, report) in named {
+            let is_its_own = |member: &&Member| {
+                let has_set_it_aside = report.candidate && report.set_aside.is_some();
+                member.profile.name == report.name && (member.id.0 == report.member || has_set_it_aside)
+            };
+            if let Some(member) = self.present().chain(self.rejoinable()).find(is_its_own)
+                && wanted(member.id)
+                && !reports.contains_key(&member.id)
+            {
+                self.moved.lock().expect("nothing panics under it").insert(member.id, address.into());
+                strangers.remove(&member.id);
+                reports.insert(member.id, report);
+            }
+        }
         (reports, strangers)
+    }
+
+    /// Where the member has given its report, or else where the map has it.
+    pub fn address_of(&self, member: &Member) -> String {
+        let moved = self.moved.lock().expect("nothing panics under it").get(&member.id).cloned();
+        moved.unwrap_or_else(|| member.profile.client_address.to_string())
     }
 
     /// The answers of those wanted nodes that answer promptly.
@@ -370,7 +414,7 @@ impl Cluster {
         call: impl AsyncFn(&mut Admin) -> Result<Response<T>, Status>,
     ) -> BTreeMap<NodeId, T> {
         let members: Vec<_> = self.present().filter(|member| wanted(member.id)).collect();
-        let addresses = members.iter().map(|member| &member.profile.client_address);
+        let addresses = members.iter().map(|member| self.address_of(member));
         let answers = ask_each(addresses, self.short_patience(), call).await;
         members.iter().zip(answers).filter_map(|(member, answer)| Some((member.id, answer.ok()?))).collect()
     }

@@ -99,3 +99,22 @@ fn no_node_moves_before_an_upgrade_is_finalized() {
     crate::folders::kill(&dev, "n2");
     start_at(&dev, "n2", &dev.text("n2", "data_dir"), port, port + 1).wait().fails(65, "upgrade finalize");
 }
+
+#[test]
+fn a_node_that_reboots_to_a_new_address_beside_a_dead_one_can_be_trusted_there() {
+    let (dev, port) = (Dev::start("--nodes 3 --ranges 1 --tls"), free_ports());
+    dev.run("put key 1").succeeds();
+    let anchor = crate::folders::anchor_of(&dev, "n2");
+    ["n3", "n2"].into_iter().for_each(|name| crate::folders::kill(&dev, name));
+    std::fs::remove_file(anchor).unwrap();
+    let _moved = start_at(&dev, "n2", &dev.text("n2", "data_dir"), port, port + 1);
+    let (other, certs) = (dev.text("n1", "addr"), dev.certs("admin"));
+    let ask =
+        |line: &str| tessera(&format!("{line} --addr {other},127.0.0.1:{port} --certs {}", certs.display()));
+    let word = eventually("the alarm names its remedy", || {
+        let status = ask("status").stdout;
+        Some(status[status.find("node trust --rebooted")?..].split_once('`')?.0.to_owned())
+    });
+    ask(&word).succeeds();
+    eventually("the key is read", || (ask("get key").code == Some(0)).then_some(()));
+}

@@ -99,7 +99,7 @@ pub enum Change {
     },
     /// Since version 8.
     VerifyAllWrites(bool),
-    /// The member was started at other addresses than the map shows. Only it proposes that. Since version 8.
+    /// The member was started at other addresses than the map shows. It proposes that, or a peer for its empty disk. Since version 8.
     Readdress {
         node: NodeId,
         peer_address: Address,
@@ -176,6 +176,25 @@ pub enum Refusal {
         "the list of revoked names is full; take off those whose certificates have expired, with `tessera cert revoke --undo`"
     )]
     TooManyRevoked,
+}
+
+impl Vacancy {
+    /// No member has this id.
+    const NOBODY: NodeId = NodeId(0);
+
+    /// A member applies for this to be sent a map that is newer than its own, which may be too old to allow any other message.
+    /// Every release answers a member's application with its map, and none admits a node to a vacancy that cannot exist.
+    pub fn map_request(known: Epoch) -> Self {
+        Self { namesake: Some(Self::NOBODY), removals: known.0 }
+    }
+
+    pub fn requests_map_after(self) -> Option<Epoch> {
+        self.replaces(Self::NOBODY).then_some(Epoch(self.removals))
+    }
+
+    pub fn replaces(self, node: NodeId) -> bool {
+        self.namesake == Some(node)
+    }
 }
 
 impl Map {

@@ -111,8 +111,14 @@ impl Process {
         let mut anchor = AnchorFile::open(&resources.anchors, &mut state);
         let node = state.finish(clock.now());
         anchor.raise(&node, Position(0))?;
-        if let Some(incarnation) = node.report().incarnation {
+        let report = node.report();
+        if let Some(incarnation) = report.incarnation {
             info!(life = incarnation.0, "starting on this data folder");
+            if report.awaits_upgrade {
+                warn!(
+                    "this node has new addresses, and can use them only once a peer says that `tessera upgrade finalize` has run"
+                );
+            }
         } else {
             info!(seeds = ?config.seeds, "waiting for a place in a cluster, or for `tessera init`");
             if self.options.tls.is_some() && knows_nobody {

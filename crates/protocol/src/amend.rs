@@ -11,14 +11,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_map::{Change, ClusterVersion, Delta, Map, Nodes, Range, Refusal};
+use tessera_map::{Address, Change, ClusterVersion, Delta, Map, Nodes, Range, Refusal};
 use tessera_model::{
     Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Span, Test, Ticket, Transaction,
     Value, Verdict,
 };
 
+use crate::Envelope;
 use crate::context::{Context, Timer};
 use crate::disk::Writes;
+use crate::format::envelope::Contents;
 use crate::format::message::Message;
 
 /// Holds the number of epochs after the first.
@@ -68,6 +70,8 @@ pub(crate) struct Amender {
     fitness: Fitness,
     /// Refused by the map that the submitted transaction is guarded by, which may be old.
     doubted: Vec<(Wish, Refusal)>,
+    /// The candidates that this map refuses, by their tokens.
+    unwelcome: BTreeMap<u64, (Address, Refusal)>,
     referred: Vec<Referral>,
     /// The delta for the next epoch, and the wishes that are in it.
     drafted: Option<(Arc<Delta>, Vec<Wish>)>,
@@ -93,6 +97,8 @@ struct Submission {
     /// It may be for an epoch that is past. Without one, the transaction only tests the epoch.
     delta: Option<Arc<Delta>>,
     at: Instant,
+    /// They are told if it commits. Otherwise they ask again.
+    unwelcome: BTreeMap<u64, (Address, Refusal)>,
 }
 
 #[derive(Clone, Copy)]
@@ -142,6 +148,13 @@ impl Amender {
             wish.answer(context, Err(Refusal::Unknown));
         } else if asker.is_some() || !known.any(|other| other.change == wish.change) {
             self.check(context, wish);
+        }
+    }
+
+    /// Tells a candidate of its refusal, once the map is known to be the newest.
+    pub fn refuse(&mut self, address: Address, token: u64, refusal: Refusal) {
+        if self.unwelcome.len() < PENDING_MAX {
+            self.unwelcome.insert(token, (address, refusal));
         }
     }
 
@@ -197,7 +210,7 @@ impl Amender {
     /// The transaction to run now, if any.
     pub fn next_request(&mut self, context: &mut Context) -> Option<Request> {
         let now = context.now();
-        if self.is_idle() || self.submitted.is_some() || now < self.resume_at {
+        if self.is_idle() && self.unwelcome.is_empty() || self.submitted.is_some() || now < self.resume_at {
             return None;
         }
         if self.drafted.is_none()
@@ -224,11 +237,11 @@ impl Amender {
             self.draft(context);
         }
         let delta = self.drafted.as_ref().map(|(delta, _)| delta.clone());
-        if delta.is_none() && self.doubted.is_empty() {
+        if delta.is_none() && self.doubted.is_empty() && self.unwelcome.is_empty() {
             return None;
         }
         let transaction = amendment(&context.map, delta.as_deref());
-        self.submitted = Some(Submission { delta, at: now });
+        self.submitted = Some(Submission { delta, at: now, unwelcome: std::mem::take(&mut self.unwelcome) });
         Some(Request::Transact(transaction))
     }
 
@@ -249,7 +262,7 @@ impl Amender {
 
     /// Returns the delta if it is now known to be the next epoch.
     pub fn on_reply(&mut self, context: &mut Context, reply: &Reply) -> Option<Arc<Delta>> {
-        let Submission { delta, at } = self.submitted.take()?;
+        let Submission { delta, at, unwelcome } = self.submitted.take()?;
         let committed =
             matches!(reply, Ok(Answer::Ran { outcome, .. }) if outcome.verdict == Verdict::Committed);
         for (wish, refusal) in self.doubted.drain(..) {
@@ -261,6 +274,9 @@ impl Amender {
             }
         }
         if committed {
+            for (token, (address, refusal)) in unwelcome {
+                context.output.envelopes.push((address, Envelope(Contents::Refuse(token, refusal))));
+            }
             let delta = delta?;
             let took = context.timing.amendment_rest(context.now() - at);
             self.yield_until = context.now() + took.max(REST_PER_MEMBER * context.map.member_count() as u32);
@@ -279,6 +295,7 @@ impl Amender {
 
     /// The map has moved on: by this delta, or by a leap that hides who won.
     pub fn on_epoch(&mut self, context: &mut Context, delta: Option<&Arc<Delta>>) {
+        self.unwelcome.clear();
         match (delta, &self.drafted) {
             (Some(next), Some((ours, _))) if next == ours => {
                 self.resolve(context, |wish, context| wish.answer(context, Ok(next.epoch())));

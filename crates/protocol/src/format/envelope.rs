@@ -21,7 +21,7 @@ pub struct Envelope(pub(crate) Contents);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Contents {
     Packet(Box<Packet>),
-    /// A candidate asks for a place.
+    /// A candidate asks for a place, or a member for [a newer map](Vacancy::map_request).
     Apply(Box<Candidate>, Vacancy),
     /// The same, to a member that wrote to the candidate's address or was in its last map. It may be of any cluster, so the
     /// candidate's seeds go with it, and it is answered only by a map that [recognises](Map::recognises) them.
@@ -35,9 +35,9 @@ pub(crate) enum Contents {
     /// To a candidate: a map in which it has a place. To a lost member: one which says so. Each comes with the hashes of
     /// the maps that its recipient has missed, up to its own.
     InviteLate(Box<Map>, Vec<(Epoch, u64)>),
-    /// From a member at this address that has moved or is lost, and may have lost track of the others. Since version 8, as are the next two.
+    /// From a member at this address that may have lost track of the others. Since version 8, as are the next two.
     AskAddresses(ClusterId, Address),
-    /// Where the sender is, and then the members that it hears elsewhere than its map says.
+    /// Where the sender is, and then the members that it hears elsewhere than its map says, or that hold the system range.
     Addresses(ClusterId, Vec<(NodeId, Address)>),
     /// To an incarnation whose member goes on answering at another address, which is given, from the member that has found that.
     RunsElsewhere(IncarnationId, Address, NodeId),

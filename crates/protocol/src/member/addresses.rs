@@ -3,8 +3,11 @@
 //! Its packets name the new address. A peer answers there only once it finds the member down at the old one, so to the peer
 //! this is as if the address had come to lead to another machine, and R14 judges the disk as at any start. The member then
 //! corrects the map. None of this waits for the system range, whose replicas may all have moved.
+//!
+//! A member that misses its peers cannot tell whether they have moved, or it has been given up. So it keeps asking its seeds, and
+//! writes to whoever answers. A newer map then comes by packets, which show a fork.
 
-use tessera_map::{Address, Change, ClusterVersion, Profile};
+use tessera_map::{Address, Candidate, Change, ClusterVersion, Profile, Vacancy};
 use tessera_model::{ClusterId, IncarnationId, Instant, NodeId};
 
 use crate::context::Context;
@@ -17,6 +20,9 @@ pub(super) struct Addresses {
     client: Address,
     seeds: Vec<Address>,
     rivals: HashMap<NodeId, Rival>,
+    /// A map is large, so it is asked for only once in a gossip period.
+    question_due_at: Instant,
+    questions: usize,
 }
 
 /// An incarnation that writes from another address than its member's, and when it first did.
@@ -34,7 +40,7 @@ impl Addresses {
             peer: profile.peer_address.clone(),
             client: profile.client_address.clone(),
             seeds: seeds.iter().filter(|seed| **seed != profile.peer_address).cloned().collect(),
-            rivals: HashMap::default(),
+            ..Self::default()
         }
     }
 
@@ -42,13 +48,30 @@ impl Addresses {
         &self.peer
     }
 
-    /// A peer of version 7 would answer at the new address even while the member runs at the old one.
+    /// A peer of version 7 would answer at the new address even while the member runs at the old one. So no packet comes or
+    /// goes until the node has a later map.
+    pub fn are_premature(&self, context: &Context) -> bool {
+        context.map.version() < ClusterVersion::V8 && self.correction(context).is_some()
+    }
+
+    /// There is no later map to wait for if none can be written without this node.
     pub fn check(&self, context: &Context) -> Result<(), Exit> {
-        if self.correction(context).is_some() && context.map.version() < ClusterVersion::V8 {
-            let Profile { name, client_address, .. } = listed(context);
-            return Err(Exit::MovedTooEarly(format!("{name} at {client_address}")));
+        let others_suffice =
+            context.map.system_range().generations().any(|it| it.quorum(|node| node != context.me));
+        if self.are_premature(context) && !others_suffice { Err(moved_too_early(context)) } else { Ok(()) }
+    }
+
+    /// The system range has confirmed that the upgrade is not finalized.
+    pub fn on_refusal(&self, context: &mut Context, token: u64) {
+        if self.are_premature(context) && token == self.candidate(context).token {
+            context.output.exit = Some(moved_too_early(context));
         }
-        Ok(())
+    }
+
+    fn candidate(&self, context: &Context) -> Candidate {
+        let me = context.map.member(context.me).expect("a member is in its map");
+        let (peer_address, client_address) = (self.peer.clone(), self.client.clone());
+        Candidate { profile: Profile { peer_address, client_address, ..me.profile.clone() }, token: me.token }
     }
 
     fn has_moved(&self, context: &Context) -> bool {
@@ -66,16 +89,29 @@ impl Addresses {
     }
 
     /// Once in each gossip period. Whoever is at a peer's former address may be a member too.
-    pub fn look_for_peers(&self, context: &mut Context) {
+    pub fn look_for_peers(&mut self, context: &mut Context, peers: &[NodeId]) {
         // A peer that has moved does not write to a lost member first.
-        let is_lost = !context.map.is_present(context.me) && context.map.version() >= ClusterVersion::V8;
-        if self.has_moved(context) || is_lost {
-            let members = Vec::from_iter(context.map.members().map(|member| member.id));
-            let peer = context.random.choice(members).and_then(|node| current(context, node)).cloned();
-            for address in context.random.choice(&self.seeds).cloned().into_iter().chain(peer) {
-                let question = Contents::AskAddresses(context.map.cluster(), self.peer.clone());
-                context.output.envelopes.push((address, Envelope(question)));
-            }
+        let is_lost = !context.map.is_present(context.me);
+        let is_astray =
+            self.has_moved(context) || self.are_premature(context) || is_lost || misses_most(context, peers);
+        if !is_astray || context.disk_has_stalled() || context.now() < self.question_due_at {
+            return;
+        }
+        let question = if context.map.version() >= ClusterVersion::V8 {
+            Contents::AskAddresses(context.map.cluster(), self.peer.clone())
+        } else {
+            self.question_due_at = context.now() + context.timing.gossip;
+            Contents::Apply(Box::new(self.candidate(context)), Vacancy::map_request(context.map.epoch()))
+        };
+        self.questions += 1;
+        let others = context.map.members().filter(|member| member.id != context.me);
+        let others = others.filter_map(|member| current(context, member.id)).filter(|it| **it != self.peer);
+        // Each node begins elsewhere, and comes to all in turn.
+        let next = |all: Vec<&Address>| {
+            (self.questions + context.me.0 as usize).checked_rem(all.len()).map(|place| all[place].clone())
+        };
+        for address in [next(Vec::from_iter(&self.seeds)), next(others.collect())].into_iter().flatten() {
+            context.output.envelopes.push((address, Envelope(question.clone())));
         }
     }
 
@@ -97,6 +133,9 @@ impl Addresses {
 impl Addresses {
     /// Whether the packet comes from where its sender may be. Otherwise not even its news of the map is read.
     pub fn admit(&mut self, context: &mut Context, packet: &Packet) -> bool {
+        if self.are_premature(context) {
+            return false;
+        }
         let (from, incarnation) = (packet.from, packet.sender.incarnation);
         let adopted = context.node.links.get(from).and_then(|link| link.session.last_seen);
         if adopted.is_some_and(|(seen, _)| seen.incarnation == incarnation) {
@@ -130,28 +169,46 @@ impl Addresses {
 
     pub fn on_question(&self, context: &mut Context, cluster: ClusterId, asker: Address) {
         let map = &context.map;
-        if cluster == map.cluster() && map.version() >= ClusterVersion::V8 {
-            let moved = map.members().filter(|member| !context.is_down(member.id)).filter_map(|member| {
-                let address = current(context, member.id).filter(|it| **it != member.profile.peer_address)?;
-                Some((member.id, address.clone()))
+        if cluster == map.cluster() && map.version() >= ClusterVersion::V8 && !context.disk_has_stalled() {
+            let writers = map.system_range().holders();
+            let heard = map.members().filter(|member| member.id != context.me && !context.is_down(member.id));
+            let others = heard.filter_map(|member| {
+                let address = current(context, member.id)?;
+                let is_named = *address != member.profile.peer_address || writers.contains(&member.id);
+                is_named.then(|| (member.id, address.clone()))
             });
-            let all = [(context.me, self.peer.clone())].into_iter().chain(moved).collect();
+            let all = [(context.me, self.peer.clone())].into_iter().chain(others).collect();
             context.output.envelopes.push((asker, Envelope(Contents::Addresses(cluster, all))));
         }
     }
 
     /// It writes to the one who answered, so that others can find it there, and to those whom it was trying to reach.
+    /// Where its own map says that the first is lost, any of them will do.
     pub fn on_answer(&self, context: &mut Context, cluster: ClusterId, addresses: Vec<(NodeId, Address)>) {
-        for (index, (node, address)) in addresses.into_iter().enumerate() {
-            let is_peer =
-                cluster == context.map.cluster() && node != context.me && context.map.is_present(node);
-            let is_wanted = index == 0 || context.node.links.get(node).is_some();
-            if is_peer && is_wanted && !runs_apart_from(context, node, &address) {
+        let mut has_contact = false;
+        for (node, address) in addresses {
+            let is_member = context.map.is_present(node) || node > context.map.last_node();
+            if cluster != context.map.cluster() || node == context.me || !is_member {
+                continue;
+            }
+            let is_wanted = !std::mem::replace(&mut has_contact, true)
+                || context.node.links.get(node).is_some_and(|link| *link.address() != address);
+            if is_wanted && !runs_apart_from(context, node, &address) {
                 context.node.links.meet(node, &address, &mut context.outboxes);
                 context.probe(node);
             }
         }
     }
+}
+
+/// The few that it does hear may have been away just as long.
+fn misses_most(context: &Context, peers: &[NodeId]) -> bool {
+    2 * peers.iter().filter(|&&node| context.is_down(node)).count() > peers.len()
+}
+
+fn moved_too_early(context: &Context) -> Exit {
+    let Profile { name, client_address, .. } = listed(context);
+    Exit::MovedTooEarly(format!("{name} at {client_address}"))
 }
 
 fn listed(context: &Context) -> &Profile {

@@ -37,14 +37,21 @@ impl Member {
             Contents::Packet(packet) if packet.is_possible() => self.on_packet(packet),
             Contents::Apply(candidate, vacancy) => self.on_application(*candidate, vacancy),
             Contents::Reclaim(candidate, vacancy, seeds) => {
-                if self.context.map.recognises(&candidate.profile, &seeds) {
+                if self.context.map.recognises(&candidate.profile, &seeds)
+                    || self.overdue_correction(&candidate.profile).is_some()
+                {
                     self.on_application(*candidate, vacancy)
                 }
             }
             Contents::Invite(map) => self.adopt_map(*map),
             Contents::InviteLate(map, hashes) => {
-                self.adopt_map(*map);
-                self.on_lineage(hashes);
+                let ours = &self.context.map;
+                let is_forked =
+                    hashes.iter().any(|&(epoch, hash)| epoch == ours.epoch() && hash != ours.hash());
+                if !(is_forked && map.is_present(self.context.me)) {
+                    self.adopt_map(*map);
+                    self.on_lineage(hashes);
+                }
             }
             Contents::AskAddresses(cluster, asker) => {
                 self.addresses.on_question(&mut self.context, cluster, asker)
@@ -53,7 +60,8 @@ impl Member {
             Contents::RunsElsewhere(incarnation, address, from) => {
                 self.addresses.on_runs_elsewhere(&mut self.context, from, incarnation, address)
             }
-            Contents::Packet(_) | Contents::Offer(_) | Contents::Refuse(..) => {}
+            Contents::Refuse(token, _) => self.addresses.on_refusal(&mut self.context, token),
+            Contents::Packet(_) | Contents::Offer(_) => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a member does for the cluster as a whole: admitting nodes, planning moves, expiring ids, and writing epochs.
+//! What a member does for the cluster as a whole: planning moves, expiring ids, and writing epochs.
 //!
 //! The plan is made by whichever replica of the system range comes first among those that answer, and are not
 //! stranded. The same one is asked for the steps that nodes want, and puts them all in one epoch: each
@@ -13,13 +13,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_map::{Candidate, Change, Nodes, Range, Reason, Refusal, Standing, Vacancy, placement};
+use tessera_map::{Change, Nodes, Range, Reason, Standing, placement};
 use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 
 use super::Member;
-use crate::Envelope;
 use crate::context::{Context, Timer};
-use crate::format::envelope::{Contents, Plight};
+use crate::format::envelope::Plight;
 use crate::format::message::Message;
 
 /// The pause between two rounds of a range's learners doubles this many times.
@@ -81,26 +80,6 @@ impl Regrowth {
 }
 
 impl Member {
-    pub(super) fn on_application(&mut self, candidate: Candidate, vacancy: Vacancy) {
-        let (map, address, token) =
-            (&self.context.map, candidate.profile.peer_address.clone(), candidate.token);
-        let offered = map.vacancy(&candidate.profile.name);
-        let answer = if map.members().any(|member| member.token == token) {
-            self.invitation(Epoch(0))
-        } else if offered != vacancy {
-            Contents::Offer(offered)
-        } else {
-            let join = Change::Join { candidate, vacancy };
-            match map.draft([&join]).1.remove(0) {
-                Err(refusal @ (Refusal::NameTaken(_) | Refusal::NameSpent(_))) => {
-                    Contents::Refuse(token, refusal)
-                }
-                _ => return self.request_changes(vec![join]),
-            }
-        };
-        self.context.output.envelopes.push((address, Envelope(answer)));
-    }
-
     /// A replica may answer and yet be unable to write, so while no epoch comes each is tried in turn.
     pub(super) fn request_changes(&mut self, changes: Vec<Change>) {
         let (context, requesting) = (&mut self.context, &mut self.planner.requesting);

@@ -181,9 +181,8 @@ fn a_folder_that_was_left_at_the_old_address_loses_nothing() {
     cluster.finish();
 }
 
-/// An open bug. Its own map is still at version 7, and it may not write from a new address to learn better.
+/// Its own map is still at version 7, under which it may send no packet from a new address.
 #[test]
-#[should_panic(expected = "only after `tessera upgrade finalize`")]
 fn a_node_that_has_missed_the_finalizing_returns_at_a_new_address() {
     let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..plan(&[&[1, 2, 3]]) });
     cluster.renumber(2);
@@ -207,4 +206,139 @@ fn a_disk_that_was_given_up_finds_a_peer_that_has_moved_while_the_map_cannot_cha
     cluster.crash(3);
     cluster.run_for(ms(3000));
     cluster.commit(1, &["k0"]);
+}
+
+const SPARE: u32 = OPERATOR + 1;
+
+/// All founders but one move, and the map has their new addresses.
+fn move_all_but(cluster: &mut Script, away: u32) {
+    for machine in (1..=OPERATOR).filter(|&machine| machine != away) {
+        cluster.renumber(machine);
+        cluster.start(machine);
+        cluster.run_until(|cluster| moves_in_the_map(cluster, machine) == 1);
+    }
+}
+
+/// It serves as another member than it was.
+fn has_rejoined(cluster: &Script, machine: u32) -> bool {
+    let report = cluster.is_running(machine).then(|| cluster.report(machine));
+    report.is_some_and(|report| report.serving && report.id != Some(NodeId(machine)))
+}
+
+#[test]
+fn a_node_at_a_new_address_follows_a_seed_that_has_joined_in_its_absence() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.renumber(2);
+    cluster.start(SPARE);
+    assert!(serves(&mut cluster, SPARE));
+    move_all_but(&mut cluster, 2);
+    cluster.run_for(ms(5000));
+    cluster.set_seed(2, SPARE);
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.report(2).serving && moves_in_the_map(cluster, 2) == 1);
+    cluster.finish();
+}
+
+/// Nobody writes to it, and its own map shows nothing amiss. That map may be too old for it to ask for addresses.
+#[test]
+fn a_node_that_was_disowned_while_all_its_peers_moved_asks_its_seeds() {
+    for versions in [Versions::Newest, Versions::Oldest] {
+        let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]) });
+        cluster.kill(2);
+        cluster.propose(OPERATOR, Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
+        cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
+        cluster.run_for(ms(5000));
+        move_all_but(&mut cluster, 2);
+        cluster.expect_set_aside(2);
+        cluster.start(2);
+        cluster.run_until(|cluster| has_rejoined(cluster, 2));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn two_disowned_nodes_that_hear_each_other_ask_their_seeds_too() {
+    let mut cluster = unattended(&[&[1, 2, 3, 4, 5]]);
+    for machine in [1, 2] {
+        cluster.kill(machine);
+        cluster.expect_set_aside(machine);
+    }
+    (1..=2).for_each(|node| cluster.propose(OPERATOR, Change::Disown(NodeId(node))));
+    cluster.run_for(ms(5000));
+    (3..=OPERATOR).for_each(|machine| cluster.renumber(machine));
+    (3..=OPERATOR).for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(20_000));
+    (1..=2).for_each(|machine| cluster.start(machine));
+    cluster.run_until(|cluster| has_rejoined(cluster, 1) && has_rejoined(cluster, 2));
+    cluster.finish();
+}
+
+/// The simulator's operator starts a node that is refused at the map's address.
+fn has_rejoined_at_its_new_address(cluster: &mut Script, machine: u32) -> bool {
+    cluster.run_until(|cluster| has_rejoined(cluster, machine));
+    moves_in_the_map(cluster, cluster.report(machine).id.unwrap().0) == 1
+}
+
+#[test]
+fn a_seed_with_an_old_map_does_not_refuse_a_replacement() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.wipe(2);
+    cluster.renumber(2);
+    cluster.set_seed(2, 4);
+    let cut = cluster.isolate(&[2, 4]);
+    cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
+    cluster.run_until(|cluster| !cluster.map().is_present(NodeId(2)));
+    cluster.start(2);
+    for _ in 0..100_000 {
+        cluster.run_for(Duration::from_micros(100));
+        assert!(cluster.is_running(2), "it was refused");
+    }
+    cluster.lift(cut);
+    assert!(has_rejoined_at_its_new_address(&mut cluster, 2));
+    cluster.finish();
+}
+
+#[test]
+fn an_empty_disk_at_a_new_address_is_refused_while_its_name_is_taken() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.wipe(2);
+    cluster.renumber(2);
+    cluster.start(2);
+    assert!(!has_rejoined_at_its_new_address(&mut cluster, 2));
+    cluster.finish();
+}
+
+/// Its seed has never heard it there.
+#[test]
+fn a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_again() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.back_up(2);
+    restart(&mut cluster, &[2]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(5000));
+    cluster.roll_back(2);
+    cluster.renumber(2);
+    cluster.set_seed(2, 6);
+    let cut = cluster.cut(&[2], &Vec::from_iter(4..=OPERATOR));
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).candidate);
+    assert_eq!(moves_in_the_map(&cluster, 2), 0);
+    cluster.lift(cut);
+    assert!(has_rejoined_at_its_new_address(&mut cluster, 2));
+    cluster.finish();
+}
+
+#[test]
+fn a_seed_that_has_missed_the_finalizing_too_does_not_end_a_node_at_a_new_address() {
+    let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..plan(&[&[1, 2, 3]]) });
+    cluster.renumber(2);
+    cluster.set_seed(2, 4);
+    let cut = cluster.isolate(&[2, 4]);
+    cluster.propose(OPERATOR, Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
+    cluster.run_until(|cluster| cluster.map().version().number() == 8);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.lift(cut);
+    cluster.run_until(|cluster| cluster.report(2).serving);
+    cluster.finish();
 }

@@ -56,7 +56,7 @@ It costs nothing more to copy. The refilled node is then no replica of the syste
 A second reader found no fault in it. `a_refill_ends_although_the_node_that_takes_the_system_range_fails` has that node die, fill up, be drained or lose its disk at each step of the move, and `a_refill_ends_with_it_whole_and_spread`
 checks the range's size and zones in six layouts. A node whose disk is filling up is passed over, like one that is down.
 
-**What is left.** With three nodes, or with no other node that suits, the range must still pass between the two folders. `a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk` shows the loss, and is expected to fail.
+**What was left.** With three nodes, or with no other node that suits, the range must still pass between the two folders. From cluster version 9 on it is [handed over](bug-an-empty-folder-and-one-dead-disk-freeze-the-map.md).
 No choice of fixed quorums closes it: at some point those with the one folder and those with the other must both be open, and two such quorums need not meet. Two other cures were tried in the simulator, and neither was kept.
 
 *Both folders at once.* A second machine ran the old folder under the same name and address, and each letter went to the machine of the member that it named. The protocol was unchanged.

@@ -3,9 +3,9 @@
 
 use tessera_model::NodeId;
 
+use super::Obstacle;
 use super::account::{Account, Succession};
 use super::ledger::{Ledger, Prospect};
-use super::{Obstacle, SYSTEM_REPLICAS_MAX};
 use crate::{Range, Reason, Standing, replace};
 
 impl<'a> Ledger<'a> {
@@ -70,8 +70,7 @@ impl<'a> Ledger<'a> {
                 .held_by(node)
                 .any(|held| !held.is_system() && held.generations().any(|it| it.has_voter(node)))
         };
-        let is_first = range.is_system()
-            && range.replicas().len() < SYSTEM_REPLICAS_MAX
+        let is_first = range.is_frail()
             && self
                 .map
                 .rejoin_right(from)
@@ -107,12 +106,10 @@ impl<'a> Ledger<'a> {
         Ok(Prospect { range, from, to, reason })
     }
 
-    /// R19: a system range of three could not turn back a joint step between two folders of one node, if another of its
-    /// disks died meanwhile. So it goes to a node with one folder, if any suits.
+    /// R19: a system range of three that passes between two folders of one node needs both, if another of its
+    /// disks dies meanwhile. So it goes to a node with one folder, if any suits.
     fn stand_in(&self, range: &Range, lost: NodeId, suits: impl Fn(NodeId) -> bool) -> Option<&Account<'a>> {
-        let is_at_risk = range.is_system()
-            && range.replicas().len() < SYSTEM_REPLICAS_MAX
-            && self.map.rejoin_right(lost).is_some();
+        let is_at_risk = range.is_frail() && self.map.rejoin_right(lost).is_some();
         let fits = |account: &&Account| {
             account.takes_ranges() && !self.map.takes_turns(account.id()) && suits(account.id())
         };

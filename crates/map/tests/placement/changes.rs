@@ -58,7 +58,7 @@ fn generations(map: &Map) -> impl Iterator<Item = &Generation> {
     map.ranges().flat_map(|range| range.generations())
 }
 
-/// R9: at most two generations are open over any key, and they share a set.
+/// R9: at most two generations are open over any key, and they share a set unless the system range changes folders.
 fn check_generations(map: &Map) {
     let everything = Span { start: Span::data().start, end: Span::system().end };
     assert!(tiles(map.ranges().map(|range| &range.span), &everything));
@@ -69,7 +69,14 @@ fn check_generations(map: &Map) {
         for (old, new) in range.closing.iter().flat_map(|old| range.current.iter().map(move |new| (old, new)))
         {
             assert!(old.id < new.id && new.parents.contains(&old.id), "{range:?}");
-            assert!(old.needed_sets().iter().any(|set| new.needed_sets().contains(set)), "{range:?}");
+            let name = |node: Option<NodeId>| Some(&map.member(node?)?.profile.name);
+            let changes_folders = range.movement.as_ref().is_some_and(|it| name(it.from) == name(it.to));
+            match range.handed_over() {
+                Some(_) => assert!(range.is_system() && changes_folders, "{range:?}"),
+                None => {
+                    assert!(old.needed_sets().iter().any(|set| new.needed_sets().contains(set)), "{range:?}")
+                }
+            }
         }
         for set in range.generations().flat_map(|open| &open.sets) {
             assert!(set.len() >= 3 && set.is_sorted_by(|a, b| a < b), "{range:?}");

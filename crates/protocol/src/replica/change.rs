@@ -55,6 +55,8 @@ impl Stepper {
     /// The new map has had time to spread, so the closing generations are to be fenced whole.
     pub fn is_grace_over(&self, context: &Context, group: &Group) -> bool {
         !group.range.closing.is_empty() && context.now() - self.stepped_at >= context.timing.grace
+            // New attempts wait for this.
+            || group.range.handed_over().is_some()
     }
 
     /// Probes the learner, and tells the other replicas again and again while it stays silent.

@@ -11,7 +11,7 @@
 mod reports;
 mod rounds;
 
-use tessera_model::Timestamp;
+use tessera_model::{GenerationId, Timestamp};
 
 use self::reports::Reports;
 use self::rounds::Rounds;
@@ -76,6 +76,14 @@ impl FloorTracker {
 
     pub fn is_behind(&self) -> bool {
         self.behind
+    }
+
+    /// R19: the range is being handed over, and the old set may have committed attempts that are not applied here. Until they
+    /// are, the replica neither votes for, runs nor reads anything in the new generation.
+    #[inline]
+    pub fn awaits_handover(&self, group: &Group, generation: Option<GenerationId>) -> bool {
+        let is_open = |old| Some(old) != generation && !self.reached.of(old).is_complete();
+        group.is_system() && group.range.handed_over().is_some_and(is_open)
     }
 
     pub fn closed(&self, id: ShareId) -> Option<Closed> {

@@ -173,15 +173,22 @@ impl Retrier {
                 }
             }
             None if proposer.round > 0 && proposer.node == context.me && !lost
-                || may_recover(context, group, work, proposer, lost, head_start(context, id, route))
-                    && !leaves_to_another(
-                        context,
-                        group.electorate(id.generation),
-                        route,
-                        work,
-                        proposer,
-                        lost,
-                    ) =>
+                || may_recover(
+                    context,
+                    group,
+                    group.electorate(id.generation),
+                    work,
+                    proposer,
+                    lost,
+                    head_start(context, id, route),
+                ) && !leaves_to_another(
+                    context,
+                    group.electorate(id.generation),
+                    route,
+                    work,
+                    proposer,
+                    lost,
+                ) =>
             {
                 if !group
                     .holders()
@@ -344,6 +351,7 @@ fn head_start(context: &Context, id: ShareId, route: &Route) -> Duration {
 fn may_recover(
     context: &mut Context,
     group: &Group,
+    electorate: &Electorate,
     work: &Work,
     Ballot { round, node, .. }: Ballot,
     lost: bool,
@@ -357,7 +365,7 @@ fn may_recover(
     let waited = (context.now() - work.ballot_since).checked_sub(patience + head_start);
     // A node that cannot hear would only keep outbidding those that can.
     waited.is_some_and(|waited| waited >= context.timing.recovery_stagger() * context.rank(group.holders()))
-        && group.quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
+        && electorate.quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
 }
 
 /// Whether the generation lacks a quorum, and would have one if a node ran on its other folder.

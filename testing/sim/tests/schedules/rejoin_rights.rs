@@ -406,6 +406,8 @@ fn a_kill_or_a_pause_at_any_step_of_a_refill_needs_no_word() {
                 victims.iter().for_each(|&machine| cluster.start(machine));
             } else {
                 victims.iter().for_each(|&machine| cluster.pause(machine, ms(8000)));
+                // The refill may end without them, and a node that wakes takes no request until it knows the time.
+                cluster.run_for(ms(8100));
             }
             cluster.run_until(|cluster| cluster.map().member(NodeId(1)).is_none());
             assert_eq!(cluster.read(3, "k0"), "1,2,");

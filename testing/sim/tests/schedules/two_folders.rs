@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessera_map::{Change, Step};
+use tessera_model::Key;
 use tessera_protocol::disk::Headroom;
 
 use super::rejoin_rights::{
@@ -92,13 +93,16 @@ fn a_joint_step_does_not_go_on_to_the_replacement_once_the_first_folder_is_back(
     }
 }
 
-/// The map refuses to end such a step, so the planner has to turn it back. It must do so for the system range too.
+/// The map refuses to end such a step, so the planner has to turn it back. At version 8 it must do so for the system range too.
 #[test]
 fn a_joint_step_ends_whenever_the_first_folder_comes_back() {
     for (is_system, stage, delay) in [false, true].into_iter().flat_map(|is_system| {
         (0..2).flat_map(move |stage| [0, 2, 8, 30].map(|delay| (is_system, stage, delay)))
     }) {
-        let mut cluster = three_nodes(&[&[1, 2, 3]]);
+        let versions = if is_system { Versions::Previous } else { Versions::Newest };
+        let mut cluster =
+            Script::with(Plan { anchors_last: true, versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
+        cluster.commit(1, &["k0"]);
         let slow_copy = stray(&mut cluster);
         cluster.lift(slow_copy);
         let range = if is_system { cluster.map().system_range().id } else { RangeId(1) };
@@ -169,24 +173,74 @@ fn a_write_to_ranges_that_need_different_folders_is_finished_in_turns() {
     }
 }
 
-/// Only a change of the map turns a step back, and a system range of three cannot make one.
-#[test]
-#[should_panic(expected = "neither folder gives the range a majority")]
-fn a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk() {
+/// Among three nodes, the replacement of 1 has just been given its vote in the system range.
+fn as_the_system_range_changes_folders() -> Script {
     let mut cluster = three_nodes(&[&[1, 2, 3]]);
-    let (slow_copy, system) = (stray(&mut cluster), cluster.map().system_range().id);
+    let slow_copy = stray(&mut cluster);
     cluster.lift(slow_copy);
-    run_to_stage(&mut cluster, system, 0);
-    cluster.destroy(2);
+    cluster.run_until(|cluster| !cluster.map().system_range().closing.is_empty());
+    cluster
+}
+
+#[track_caller]
+fn disown_under_either_folder(cluster: &mut Script, dead: u32, survivor: u32) {
     for _ in 0..6 {
-        start_on_the_other_folder(&mut cluster);
-        cluster.propose(3, Change::Disown(NodeId(2)));
+        start_on_the_other_folder(cluster);
+        cluster.propose(survivor, Change::Disown(NodeId(dead)));
         cluster.run_for(ms(5000));
-        if !cluster.map().is_present(NodeId(2)) {
+        if !cluster.map().is_present(NodeId(dead)) {
             return;
         }
     }
     panic!("neither folder gives the range a majority");
+}
+
+/// A change of the map is under way when the disk dies, and the survivor may restart too.
+#[test]
+fn a_system_range_of_three_that_is_between_two_folders_outlasts_a_dead_disk() {
+    let delays = (0..24).map(|step| Duration::from_micros(250) * step).chain([10, 30, 100, 300].map(ms));
+    for (index, delay) in delays.enumerate() {
+        for (dead, survivor) in [(2, 3), (3, 2)] {
+            let mut cluster = as_the_system_range_changes_folders();
+            cluster.propose(2, Change::Split(Key::new("m")));
+            cluster.run_for(delay);
+            cluster.destroy(dead);
+            if index % 3 == 1 {
+                cluster.kill(survivor);
+                cluster.start(survivor);
+            }
+            disown_under_either_folder(&mut cluster, dead, survivor);
+        }
+    }
+}
+
+#[test]
+fn a_handover_ends_whenever_the_first_folder_comes_back() {
+    for delay in [0, 1, 2, 4, 8, 30] {
+        let mut cluster = as_the_system_range_changes_folders();
+        cluster.run_for(ms(delay));
+        start_on_the_other_folder(&mut cluster);
+        cluster.run_until(|cluster| cluster.map().members().count() == 3);
+        assert!(cluster.map().is_present(NodeId(1)));
+        cluster.commit(3, &["k0"]);
+        cluster.finish();
+    }
+}
+
+/// The first folder and 3 know nothing of the handover, and are a majority of the old set. The replacement and 2 are one of the new.
+#[test]
+fn the_new_set_of_a_handover_changes_nothing_until_the_old_set_is_closed() {
+    let mut cluster = as_the_system_range_changes_folders();
+    let epoch = cluster.map().epoch();
+    let knows = |cluster: &Script, machine| cluster.node(machine).map().unwrap().epoch() == epoch;
+    let (aware, unaware) = if knows(&cluster, 3) { (3, 2) } else { (2, 3) };
+    cluster.kill(unaware);
+    cluster.run_for(ms(1000));
+    assert!(knows(&cluster, 1) && knows(&cluster, aware));
+    cluster.propose(aware, Change::Split(Key::new("m")));
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.map().epoch(), epoch);
+    cluster.finish();
 }
 
 #[test]

@@ -71,3 +71,17 @@ fn a_batch_is_read_no_further_than_it_is_taken() {
     assert!(batch.take().is_err());
     assert_eq!(batch.take(), Ok(None));
 }
+
+#[test]
+fn bad_protobuf_spoils_only_its_own_request_wherever_the_tag_stands() {
+    // An operation as a number, a field that runs past its request, a request as a number, and a timeout as bytes.
+    for fault in [&b"\x12\x02\x18\x01"[..], b"\x12\x02\x1a\x02", b"\x10\x01", b"\x1a\x00"] {
+        for fields in [[fault, b"\x08\x05"], [b"\x08\x05", fault]] {
+            let mut bytes = Vec::new();
+            prost::encoding::bytes::encode(1, &fields.concat(), &mut bytes);
+            let mut batch = Batch::new([bytes, batch(&[request(1, 1)])].concat().into());
+            assert!(matches!(batch.take(), Ok(Some(Tagged { tag: 5, request: Err(_), .. }))), "{fields:?}");
+            assert_eq!(batch.take(), Ok(tagged(7, read(1, 1))));
+        }
+    }
+}

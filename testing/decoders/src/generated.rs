@@ -21,9 +21,15 @@ pub fn reads_as_prost_does(bytes: &[u8]) {
     for encoded in &split.requests {
         let sent: pb::TaggedRequest = match decode(encoded) {
             Ok(sent) => sent,
-            Err(error) => {
-                return assert!(is_too_deep(&error) || batch.take() == Err(error) && batch.is_empty());
-            }
+            Err(error) if is_too_deep(&error) => return,
+            Err(error) => match decode(encoded) {
+                Ok(TaggedRequest { tag }) => {
+                    let read = batch.take().expect("its tag is sound").expect("the batch goes on");
+                    assert_eq!((read.tag, read.request), (tag, Err(error)));
+                    continue;
+                }
+                Err(error) => return assert!(batch.take() == Err(error) && batch.is_empty()),
+            },
         };
         let read = batch.take().expect("prost reads it").expect("the batch goes on");
         let timeout = (sent.timeout_ms > 0).then(|| Duration::from_millis(sent.timeout_ms.into()));
@@ -39,6 +45,13 @@ pub fn reads_as_prost_does(bytes: &[u8]) {
 struct RequestBatch {
     #[prost(bytes, repeated, tag = "1")]
     requests: Vec<Vec<u8>>,
+}
+
+/// One that is malformed is answered under its tag, if that much can be read.
+#[derive(Message)]
+struct TaggedRequest {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
 }
 
 fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Invalid> {

@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use tessera_map::Map;
 use tessera_model::{GenerationId, RANGES_MAX, SCANNED_RANGES_MAX};
 
+use super::widths::Widths;
 use crate::format::body::{Action, Body, KeyedStep};
 
 /// A share is kept by its coordinator, and copied into a packet for each holder.
@@ -27,8 +28,7 @@ pub(super) struct Reach {
 }
 
 impl Reach {
-    /// Scans reach at most `width` ranges.
-    pub fn of(request: &Body, map: &Map, width: usize) -> Self {
+    pub fn of(request: &Body, map: &Map, widths: &Widths) -> Self {
         let mut reach = Self::default();
         if !request.has_scans() && request.keys().nth(FEW_KEYS).is_none() {
             return reach;
@@ -41,7 +41,7 @@ impl Reach {
             }
             let mut covered = map.ranges_over(&scan.span);
             let next = || if scan.reverse { covered.next_back() } else { covered.next() };
-            for range in std::iter::from_fn(next).take(width) {
+            for range in std::iter::from_fn(next).take(widths.of(index)) {
                 ranges.insert(range.id);
                 pieces += 1;
                 reach.bytes += COPIES * (PIECE_BYTES + range.span.start.len() + range.span.end.len());
@@ -55,15 +55,16 @@ impl Reach {
     }
 }
 
-/// What runs in place of a write that reaches too far: its claim, with an operation of that index that always fails.
+/// What runs in place of a write that reaches too far: its claim, its guards and its earlier operations, any of which
+/// may fail first, and then an operation of that index that always fails.
 ///
 /// The limits depend on the map, so another call with the same id may have run, or may yet. This way the
 /// outcome row decides, and the failure is as final as any other (R8).
 pub(super) fn failing(request: &Body, index: u16) -> Option<Body> {
     let claim = request.claim()?;
     let steps = [Action::Put(b"no integer"), Action::Add(0)];
-    Some(Body::build(
-        Some(claim),
-        steps.into_iter().map(|action| KeyedStep { index, key: claim.home, action }),
-    ))
+    let comes_first =
+        |step: &KeyedStep| step.action.is_guard() || step.index < index && step.action.has_cell();
+    let steps = steps.into_iter().map(|action| KeyedStep { index, key: claim.home, action });
+    Some(Body::build(Some(claim), request.keyed_steps().filter(comes_first).chain(steps)))
 }

@@ -137,7 +137,10 @@ impl Coordinator {
                 let call = attempt.star_call(rider).expect("a spoke's riders are answered together");
                 let (parts, ruling) = ([(hub, rider), (part, there)].into_iter(), ruling.of(there));
                 let version = Some(Version { at, attempt: attempt.id }.of_rider(rider));
-                replies.push((call, attempt.reply(&self.calls[call], parts, ruling, version, &mut found)));
+                replies.push((
+                    call,
+                    attempt.reply(&context.map, &self.calls[call], parts, ruling, version, &mut found).ok(),
+                ));
             }
         }
         if replies.len() > attempt.riders.len() {

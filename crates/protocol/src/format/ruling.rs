@@ -25,7 +25,7 @@ pub struct RiderPart {
     pub failed_operation: Option<u16>,
     /// The bytes of stored values that the guards read, counted until they are over the limit.
     pub guard_bytes: u32,
-    /// Of the operations that cost anything, scans aside.
+    /// Of the operations that cost anything, the entries of scans aside. [`Cost::FRAMES`] may come first.
     pub costs: SmallVec<[Cost; 2]>,
     /// A bit for each earlier rider that it took to commit, though the other range may yet fail that.
     pub assumes: u64,
@@ -37,6 +37,11 @@ pub struct Cost {
     pub operation: u16,
     pub read_bytes: u32,
     pub answer_bytes: u32,
+}
+
+impl Cost {
+    /// Since cluster version 9. It stands in place of an operation, for what the answer takes with empty results.
+    pub(crate) const FRAMES: u16 = u16::MAX;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +104,18 @@ impl Part {
 
 impl RiderPart {
     pub(crate) fn answer_bytes(&self) -> usize {
-        self.costs.iter().map(|cost| cost.answer_bytes as usize).sum()
+        self.costs_of_operations().iter().map(|cost| cost.answer_bytes as usize).sum()
+    }
+
+    pub(crate) fn frames_bytes(&self) -> Option<usize> {
+        self.costs
+            .first()
+            .filter(|cost| cost.operation == Cost::FRAMES)
+            .map(|cost| cost.answer_bytes as usize)
+    }
+
+    pub(crate) fn costs_of_operations(&self) -> &[Cost] {
+        &self.costs[usize::from(self.frames_bytes().is_some())..]
     }
 }
 

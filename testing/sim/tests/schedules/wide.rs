@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use tessera_map::Change;
 use tessera_model::{
-    Answer, Failure, Key, Operation, RANGES_MAX, Reply, Request, RequestId, SCANNED_RANGES_MAX, Scan, Span,
-    Transaction, Value, Verdict,
+    Answer, Failure, Guard, Key, Operation, RANGES_MAX, Reply, Request, RequestId, SCANNED_RANGES_MAX, Scan,
+    Span, Test, Transaction, Value, Verdict,
 };
 use tessera_protocol::Limits;
 use tessera_sim::Trace;
@@ -73,6 +73,48 @@ fn a_write_with_too_many_scans_of_many_ranges_fails_for_good() {
     assert_eq!(verdict(run(&mut cluster, request.clone())), failed);
     assert_eq!(verdict(run(&mut cluster, Request::Peek(request.id().unwrap().clone()))), failed);
     assert_eq!(cluster.read(1, "k0000"), "");
+}
+
+#[test]
+fn guards_and_earlier_operations_come_before_a_scan_that_reaches_too_far() {
+    let mut cluster = with_ranges(RANGES, Limits::default());
+    cluster.commit(1, &["k0005"]);
+    let with = |cluster: &mut Script, test, first| {
+        let Request::Transact(mut transaction) = write(cluster, 998) else { unreachable!() };
+        (transaction.guards, transaction.operations[0]) = (vec![Guard { key: key(5), test }], first);
+        Request::Transact(transaction)
+    };
+    let put = || Operation::Put(key(7), Value::new("1"));
+    let stale = with(&mut cluster, Test::Premise(Default::default()), put());
+    assert_eq!(run(&mut cluster, stale.clone()), Err(Failure::Stale));
+    assert_eq!(run(&mut cluster, Request::Peek(stale.id().unwrap().clone())), Ok(Answer::NotSeen));
+    for (exists, first, expected) in [
+        (false, put(), Verdict::GuardFailed(0)),
+        (true, Operation::Add(key(5), 1), Verdict::OperationFailed(0)),
+        (true, put(), Verdict::OperationFailed((SCANNED_RANGES_MAX / RANGES + 1) as u16)),
+    ] {
+        let request = with(&mut cluster, Test::Exists(exists), first);
+        assert_eq!(verdict(run(&mut cluster, request)), expected);
+    }
+    assert_eq!(cluster.read(1, "k0007"), "");
+}
+
+#[test]
+fn a_read_fails_only_if_its_scans_must_reach_too_many_ranges() {
+    let mut cluster = with_ranges(40, Limits::default());
+    cluster.commit(1, &["k0035a", "k0035b"]);
+    let needing = |ranges: usize| {
+        Operation::Scan(Scan {
+            span: Span { start: key(36 - ranges), ..Span::data() },
+            limit: 1,
+            reverse: false,
+        })
+    };
+    assert_eq!(500 * (33 + 7), SCANNED_RANGES_MAX);
+    for (last, expected) in [(7, Verdict::Committed), (8, Verdict::OperationFailed(0))] {
+        let scans = [vec![needing(33); 500], vec![needing(7); 499], vec![needing(last)]].concat();
+        assert_eq!(verdict(run(&mut cluster, read(scans))), expected);
+    }
 }
 
 #[test]

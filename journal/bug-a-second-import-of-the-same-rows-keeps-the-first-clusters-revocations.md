@@ -6,6 +6,6 @@
 
 **Cause.** `Import::finish` knows an archive only by its rows, and so adds the second cluster's note of settings to the first's. Notes are numbered by epochs, which begin anew at a restore, so the older one counts as the newest.
 
-**Fix.** **This is still open,** and no fix was built. Give each import its own URL.
+**Fix.** The archive's id is now a hash of the settings too, so the second import is refused as another cluster's. So is an import of lines on top of one from a cluster. It costs this: an interrupted `--from-cluster` cannot be resumed after the settings have changed, or if an earlier build began it.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `the_same_rows_with_other_revocations_do_not_land_on_an_earlier_import`, and the script of this name.

@@ -1,6 +1,6 @@
 //! Sorts rows from elsewhere into a new archive, whose one base is the cut just above their versions.
 //!
-//! The cluster's id is a hash of the rows, so an import that is run again finds the parts that it had stored, and no other lands on top of it.
+//! The cluster's id is a hash of the rows and the settings, so an import that is run again finds the parts that it had stored, and no other lands on top of it.
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -77,7 +77,9 @@ impl Import {
                 if key == next_key { Err(Error::RepeatedKey { first, second }) } else { Ok(()) }
             })?;
         }
-        let archive = Archive::create(url, ClusterId(self.digest.sum as u64 | 1), (*self.options).clone())?;
+        let settings = self.settings.as_ref().map_or(0, |(_, content)| name::hash(content));
+        let cluster = ClusterId((self.digest.sum as u64 ^ settings as u64) | 1);
+        let archive = Archive::create(url, cluster, (*self.options).clone())?;
         if let Some((number, content)) = &self.settings {
             archive.put_note(NoteKind::Settings, *number, content)?;
         }

@@ -28,7 +28,7 @@ pub struct Debtor {
 /// From when on each node may owe something. It stays true as it ages.
 #[derive(Clone, Debug, Default)]
 pub struct Debts {
-    /// Times before the first base do not count.
+    /// Times before the backup's first base do not count.
     first: Timestamp,
     noted: BTreeMap<NodeId, Timestamp>,
 }
@@ -54,8 +54,10 @@ impl Archive {
         }
     }
 
-    pub fn debts(&self) -> Result<Debts> {
-        let parts = self.parts(Timestamp::MAX, &mut Err)?;
+    /// For the backup that was started in this epoch. No node logs the writes from before that, or keeps its older log.
+    pub fn debts(&self, since: Epoch) -> Result<Debts> {
+        let mut parts = self.parts(Timestamp::MAX, &mut Err)?;
+        parts.sort_by_key(|part| part.object.origin.epoch < since);
         let oldest = RangeMap::from_iter(parts.iter().rev().map(|part| (part.cells.clone(), part.from)));
         let first = oldest.iter().map(|(_, &from)| from).fold(self.pruned_before()?, Ord::max);
         let mut noted = BTreeMap::new();

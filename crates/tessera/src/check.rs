@@ -44,7 +44,7 @@ pub struct Args {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     certificate::require(Privilege::Administer)?;
-    let cluster = &mut Cluster::open(&common.addr).await?;
+    let cluster = &mut Cluster::newest(&common.addr).await?;
     let only = args.range.map(|id| cluster.range(RangeId(id))).transpose()?;
     let wanted = |range: &Range| only.as_ref().is_none_or(|only| only.span.overlaps(&range.span));
     let mut checked = walk(cluster, wanted).await?;
@@ -86,9 +86,13 @@ async fn replace(cluster: &mut Cluster, node: NodeId) -> Result<bool> {
         ));
         return Ok(false);
     }
-    note(format_args!("{name} sets its disk aside, and is filled again"));
-    cluster.avoid(&name).await;
-    match cluster.change(Change::Condemn(node.0), |map| !map.is_present(node)).await {
+    let condemn = async {
+        crate::backup::check_loss(cluster, &[node]).await?;
+        note(format_args!("{name} sets its disk aside, and is filled again"));
+        cluster.avoid(&name).await;
+        cluster.change(Change::Condemn(node.0), |map| !map.is_present(node)).await
+    };
+    match condemn.await {
         Err(refusal) if Exit::of(&refusal) == Some(Exit::Refused) => {
             note(format_args!("{name} is left as it is: {refusal}"));
             return Ok(false);

@@ -2,12 +2,14 @@
 //!
 //! Any node will do, and any may be dead or frozen, so every call has a short limit and a command
 //! that waits carries on through another node. A member that cannot be dialled, as from outside a load balancer,
-//! is reached through the node that gave the first map. One whose new address the map has yet to get is reached there if
-//! the operator names it.
+//! is reached through one of the nodes that the operator has named. One whose new address the map has yet to get is reached
+//! there if the operator names it.
 
-use std::collections::BTreeMap;
+mod currency;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Chain, Result};
@@ -24,7 +26,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
 use crate::certificate;
-use crate::exit::Exit;
+use crate::exit::{self, Exit};
 use crate::output::{note, some_of};
 
 /// How long a node has for what it can answer from memory.
@@ -47,8 +49,12 @@ pub type Strangers = BTreeMap<NodeId, String>;
 
 /// The cluster that every call of this process names: the one that it was told, or else the first that it met.
 static MEANT: OnceLock<ClusterId> = OnceLock::new();
-/// The address that gave the first map, and the connection on which it did. A new one may lead to a node that is down.
-static GATEWAY: OnceLock<(String, Channel)> = OnceLock::new();
+/// The seed that gave the map, and the connection on which it did. A new one may lead to a node that is down.
+static GATEWAY: Mutex<Option<(String, Channel)>> = Mutex::new(None);
+
+fn gateway() -> MutexGuard<'static, Option<(String, Channel)>> {
+    GATEWAY.lock().expect("nothing panics with it")
+}
 
 pub fn keep_to(cluster: ClusterId) {
     _ = MEANT.set(cluster);
@@ -63,7 +69,8 @@ fn admin_on(channel: Channel) -> Admin {
 }
 
 pub fn channel(address: &str) -> Result<Channel, tessera_client::Error> {
-    match GATEWAY.get().cloned() {
+    let gateway = gateway().clone();
+    match gateway {
         Some((gateway, channel)) if gateway == address => Ok(channel),
         gateway => tessera_client::channel_via(gateway.unzip().1, address, certificate::tls()),
     }
@@ -107,40 +114,52 @@ pub async fn ask_each<T>(
 }
 
 pub struct Cluster {
-    /// The client address of the node that is being followed.
+    /// The addresses that the operator has named.
+    seeds: Vec<String>,
+    /// That of a node which has this map. Changes go there, since a node refuses them by its own.
     address: String,
+    /// Where the next wait for a newer map is, if that node had none.
+    next_followed: Option<String>,
     pub map: Map,
+    /// It has every change that was made before the command began.
+    is_current: bool,
     /// [`SHORT_PATIENCE`], and twice what the first call took, since the cluster may be far away.
     short_patience: Duration,
     /// No node has reported in that time, but some have in a longer one.
     is_distant: AtomicBool,
-    /// The addresses that the operator has named.
-    named: Vec<String>,
     /// The members that have answered at one of those, and not where the map says.
     moved: Mutex<BTreeMap<NodeId, String>>,
 }
 
 impl Cluster {
-    /// Takes the map of the first of these nodes to answer.
+    /// Takes the map of the first of these nodes to answer, however old that is.
     pub async fn open(addresses: &[String]) -> Result<Self> {
+        Self::open_from(addresses, Epoch(1)).await
+    }
+
+    async fn open_from(addresses: &[String], oldest: Epoch) -> Result<Self> {
         let mut untried = std::iter::repeat_n(addresses, CONNECTIONS_PER_BALANCER).flatten();
         let mut trying = FuturesUnordered::new();
         let mut reasons = BTreeMap::new();
         loop {
             trying.extend(
-                untried.next().map(async |address| (address, Instant::now(), first_map(address).await)),
+                untried
+                    .next()
+                    .map(async |address| (address, Instant::now(), first_map(address, oldest).await)),
             );
             match timeout(HEAD_START, trying.next()).await {
                 Ok(Some((address, began, Ok((channel, map))))) => {
                     keep_to(map.cluster());
-                    _ = GATEWAY.set((address.clone(), channel));
+                    gateway().get_or_insert((address.clone(), channel));
                     let short_patience = (SHORT_PATIENCE + 2 * began.elapsed()).min(PATIENCE);
                     return Ok(Self {
+                        seeds: addresses.to_vec(),
                         address: address.clone(),
+                        next_followed: None,
                         map,
+                        is_current: false,
                         short_patience,
                         is_distant: false.into(),
-                        named: addresses.to_vec(),
                         moved: Mutex::default(),
                     });
                 }
@@ -163,14 +182,19 @@ impl Cluster {
 
     /// Waits a moment for a newer map. A node that has none may be cut off, so the next wait is on another.
     pub async fn follow(&mut self) {
-        let asked = timeout(FOLLOW + self.short_patience(), newer_map(&self.address, self.map.epoch()));
-        match asked.await {
-            Ok(Ok(Some(map))) if self.may_lead_to(&map) => return self.map = map,
+        let address = self.next_followed.take().unwrap_or_else(|| self.address.clone());
+        match timeout(FOLLOW + self.short_patience(), newer_map(&address, self.map.epoch())).await {
+            Ok(Ok(Some(map))) if self.may_lead_to(&map) => return (self.address, self.map) = (address, map),
             Ok(Ok(None)) | Err(_) => {}
             Ok(_) => sleep(HEAD_START).await,
         }
-        let members: Vec<_> = self.present().collect();
-        self.address = members[fastrand::usize(..members.len())].profile.client_address.to_string();
+        self.next_followed = fastrand::choice(self.addresses());
+    }
+
+    /// All at which a node may answer.
+    fn addresses(&self) -> BTreeSet<String> {
+        let members = self.present().chain(self.rejoinable());
+        members.map(|member| member.profile.client_address.to_string()).chain(self.seeds.clone()).collect()
     }
 
     /// A member that has missed a removal may have been given a forged map, which lacks that removal secret.
@@ -183,7 +207,7 @@ impl Cluster {
         let others = self.present().filter(|member| member.profile.name != name);
         let addresses: Vec<_> = others.map(|member| member.profile.client_address.to_string()).collect();
         if !addresses.contains(&self.address)
-            && let Ok(other) = Self::open(&addresses).await
+            && let Ok(other) = Self::open_from(&addresses, self.map.epoch()).await
         {
             self.address = other.address;
         }
@@ -191,31 +215,12 @@ impl Cluster {
 
     /// Takes the followed node's map if it is newer, and does not wait for one.
     pub async fn refresh(&mut self) {
-        if let Ok(Ok(Some(map))) = timeout(self.short_patience(), newer_map(&self.address, Epoch(0))).await
+        let address = self.next_followed.clone().unwrap_or_else(|| self.address.clone());
+        if let Ok(Ok(Some(map))) = timeout(self.short_patience(), newer_map(&address, Epoch(0))).await
             && self.may_lead_to(&map)
             && map.epoch() > self.map.epoch()
         {
-            self.map = map;
-        }
-    }
-
-    /// Goes on to the newest map that any member has, since the first to answer may be cut off.
-    /// Returns whether a majority of the system range's replicas have answered, so that none has a newer one.
-    pub async fn catch_up(&mut self) -> bool {
-        loop {
-            let request = pb::StatusRequest { known_epoch: self.map.epoch().0, wait_ms: 0 };
-            let answers = self.survey(|_| true, async |admin| admin.status(request).await).await;
-            let maps =
-                answers.iter().filter_map(|(&node, answer)| Some((node, decode_map(&answer.map).ok()?)));
-            let newer = maps.filter(|(_, map)| map.epoch() > self.map.epoch() && self.may_lead_to(map));
-            let Some((node, map)) = newer.max_by_key(|(_, map)| map.epoch()) else {
-                return self.map.ranges().filter(|range| range.is_system()).all(|range| {
-                    let replicas = range.replicas();
-                    2 * replicas.iter().filter(|node| answers.contains_key(node)).count() > replicas.len()
-                });
-            };
-            let member = self.map.member(node).expect("it was asked");
-            (self.address, self.map) = (self.address_of(member), map);
+            (self.address, self.map) = (address, map);
         }
     }
 
@@ -225,10 +230,11 @@ impl Cluster {
         let request = pb::ChangeRequest { change: Some(change) };
         let status = match self.submit(&request).await {
             Ok(pb::ChangeResponse { epoch }) => {
-                while self.map.epoch() < Epoch(epoch) {
-                    self.follow().await;
-                }
-                return Ok(());
+                exit::note_change();
+                let lack = format!(
+                    "the change was made in epoch {epoch}, but no node gives that map; see `tessera status`"
+                );
+                return self.follow_until(|map| map.epoch() >= Epoch(epoch), lack).await;
             }
             Err(status) => status,
         };
@@ -240,10 +246,18 @@ impl Cluster {
             }
             _ => note("the change was not confirmed; looking for it in the map"),
         }
-        let (asked, before) = (Instant::now(), self.map.epoch());
-        while self.map.epoch() == before || !made(&self.map) {
-            if asked.elapsed() > CHANGE {
-                return Err(Exit::Unknown.because(Refusal::Unknown));
+        let before = self.map.epoch();
+        self.follow_until(|map| map.epoch() > before && made(map), Refusal::Unknown).await?;
+        exit::note_change();
+        Ok(())
+    }
+
+    async fn follow_until(&mut self, holds: impl Fn(&Map) -> bool, otherwise: impl ToString) -> Result<()> {
+        let began = Instant::now();
+        while !holds(&self.map) {
+            if began.elapsed() > CHANGE {
+                self.catch_up().await;
+                return holds(&self.map).then_some(()).ok_or_else(|| Exit::Unknown.because(otherwise));
             }
             self.follow().await;
         }
@@ -263,7 +277,7 @@ impl Cluster {
             let answer = ask(&self.address, CHANGE, async |admin| admin.change(request.clone()).await).await;
             untried.retain(|address| *address != self.address);
             if answer.as_ref().is_err_and(|status| status.code() == Code::ResourceExhausted)
-                && let Ok(other) = Self::open(&untried).await
+                && let Ok(other) = Self::open_from(&untried, self.map.epoch()).await
             {
                 note(format_args!("{} cannot write its audit log; asking {}", self.address, other.address));
                 self.address = other.address;
@@ -288,11 +302,11 @@ impl Cluster {
 
     pub fn node(&self, name: &str) -> Result<&Member> {
         let unknown = || format!("there is no node {name}; `tessera status` lists the nodes");
-        self.map.member_named(name).map(|member| &**member).ok_or_else(|| Exit::Refused.because(unknown()))
+        self.map.member_named(name).map(|member| &**member).ok_or_else(|| self.refusal(unknown()))
     }
 
     pub fn range(&self, id: RangeId) -> Result<Range> {
-        let range = self.map.range(id).ok_or_else(|| Exit::Refused.because(Refusal::UnknownRange(id)))?;
+        let range = self.map.range(id).ok_or_else(|| self.refusal(Refusal::UnknownRange(id)))?;
         Ok(Range::clone(range))
     }
 
@@ -348,14 +362,14 @@ impl Cluster {
         };
         if !members.iter().zip(&answers).all(is_in_place) {
             let unasked =
-                Vec::from_iter(self.named.iter().map(String::as_str).filter(|it| !addresses.contains(it)));
+                Vec::from_iter(self.seeds.iter().map(String::as_str).filter(|it| !addresses.contains(it)));
             answers.extend(ask_each(&unasked, limit, report).await);
             addresses.extend(unasked);
         }
         let named = addresses
             .into_iter()
             .zip(&answers)
-            .filter(|(address, _)| self.named.iter().any(|it| it == address));
+            .filter(|(address, _)| self.seeds.iter().any(|it| it == address));
         let named = Vec::from_iter(
             named.filter_map(|(address, answer)| Some((address, answer.as_ref().ok()?.clone()))),
         );
@@ -420,11 +434,14 @@ impl Cluster {
     }
 }
 
-async fn first_map(address: &str) -> Result<(Channel, Map), Status> {
+async fn first_map(address: &str, oldest: Epoch) -> Result<(Channel, Map), Status> {
     let channel = channel(address).map_err(invalid)?;
-    let status =
-        ask_on(channel.clone(), PATIENCE, async |admin| admin.status(pb::StatusRequest::default()).await);
-    Ok((channel, decode_map(&status.await?.map)?))
+    let request = pb::StatusRequest { known_epoch: oldest.0 - 1, wait_ms: FOLLOW.as_millis() as u32 };
+    let status = ask_on(channel.clone(), PATIENCE, async |admin| admin.status(request).await).await?;
+    if status.epoch < oldest.0 {
+        return Err(Status::unavailable(format!("it lacks epoch {oldest}")));
+    }
+    Ok((channel, decode_map(&status.map)?))
 }
 
 async fn newer_map(address: &str, known: Epoch) -> Result<Option<Map>, Status> {

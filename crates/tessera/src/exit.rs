@@ -2,6 +2,7 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::io::Errno;
 use tessera_server::LogWriter;
@@ -57,6 +58,22 @@ impl Exit {
     pub fn of(error: &anyhow::Error) -> Option<Self> {
         error.downcast_ref().map(|Failure(exit, _)| *exit)
     }
+}
+
+static HAS_CHANGED: AtomicBool = AtomicBool::new(false);
+
+/// Something has taken effect, so no later step's failure may say that nothing changed.
+pub fn note_change() {
+    HAS_CHANGED.store(true, Relaxed);
+}
+
+/// The failure of a whole command, given that of its last step.
+pub fn overall(error: anyhow::Error) -> anyhow::Error {
+    let unchanged = [Exit::Invalid, Exit::Unreachable, Exit::Refused, Exit::Denied].map(|exit| exit as u8);
+    if HAS_CHANGED.load(Relaxed) && unchanged.contains(&code(&error)) {
+        return anyhow::anyhow!("the command has taken effect in part, and then a step failed: {error:#}");
+    }
+    error
 }
 
 pub fn code(error: &anyhow::Error) -> u8 {

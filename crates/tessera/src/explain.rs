@@ -58,7 +58,7 @@ struct Wait {
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
     certificate::require(Privilege::Inspect)?;
-    let cluster = Cluster::open(&common.addr).await?;
+    let cluster = Cluster::newest(&common.addr).await?;
     let map = &cluster.map;
     let only = args.range.map(|id| cluster.range(RangeId(id))).transpose()?;
     let asked = |node| only.as_ref().is_none_or(|range| range.holders().contains(&node));

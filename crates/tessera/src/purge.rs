@@ -50,7 +50,7 @@ pub async fn run(Args { prefix, timeout }: Args, common: &Common) -> Result<()> 
     if !Span::data().contains(&span.start) {
         return Err(Exit::Invalid.because("no client's key begins with that prefix"));
     }
-    let cluster = &mut Cluster::open(&common.addr).await?;
+    let cluster = &mut Cluster::newest(&common.addr).await?;
     let patience_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
     let request = pb::PurgeRequest { prefix, patience_ms, ..Default::default() };
     let began = Instant::now();

@@ -61,7 +61,10 @@ pub enum Command {
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
-    let cluster = &mut Cluster::open(&common.addr).await?;
+    let cluster = &mut match command {
+        Command::Resume { .. } => Cluster::newest(&common.addr).await?,
+        _ => Cluster::current(&common.addr).await?,
+    };
     let began = Instant::now();
     let (key, done) = match command {
         Command::Move { id, from, to } => {

@@ -118,12 +118,6 @@ fn describe(autopilot: &Autopilot) -> String {
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
-    let mut cluster = Cluster::open(&common.addr).await?;
-    if args.verify_all_writes == Some(true) && cluster.map.version() < ClusterVersion::V8 {
-        return Err(Exit::Refused.because(
-            "verify-all-writes needs cluster version 8; upgrade every node, then run `tessera upgrade finalize`",
-        ));
-    }
     let change = pb::SettingsChange {
         replicas: args.replicas,
         copy_bytes_per_second: args.copy_rate.map(|rate| rate.as_u64()),
@@ -131,11 +125,20 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         strict_restarts: args.strict_restarts,
         ..args.autopilot.change()
     };
+    let mut cluster = match change == pb::SettingsChange::default() && args.verify_all_writes.is_none() {
+        true => Cluster::newest(&common.addr).await?,
+        false => Cluster::current(&common.addr).await?,
+    };
+    if args.verify_all_writes.is_some() && cluster.map.version() < ClusterVersion::V8 {
+        return Err(Exit::Refused.because(
+            "verify-all-writes needs cluster version 8, which begins with it on; upgrade every node, then run `tessera upgrade finalize`",
+        ));
+    }
     if change != pb::SettingsChange::default() {
         let made = |map: &Map| SettingsChange::from(change).applied_to(map.settings()) == *map.settings();
         cluster.change(Change::Configure(change), made).await?;
     }
-    if let Some(is_on) = args.verify_all_writes.filter(|_| cluster.map.version() >= ClusterVersion::V8) {
+    if let Some(is_on) = args.verify_all_writes {
         cluster.change(Change::VerifyAllWrites(is_on), |map| map.verifies_all_writes() == is_on).await?;
     }
     let settings = cluster.map.settings();

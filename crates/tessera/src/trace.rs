@@ -46,7 +46,7 @@ pub struct Args {
 
 pub async fn run(Args { uuid, limit, since, full }: Args, common: &Common) -> Result<()> {
     certificate::require(Privilege::Inspect)?;
-    let cluster = Cluster::open(&common.addr).await?;
+    let cluster = Cluster::newest(&common.addr).await?;
     let since = since.or(uuid.is_none().then_some(Duration::from_mins(5)));
     let request = pb::TraceRequest {
         uuid: uuid.map(|uuid| uuid.as_bytes().to_vec()).unwrap_or_default().into(),

@@ -64,8 +64,10 @@ pub fn newest_version(reported: u32) -> u32 {
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
-    let mut cluster = Cluster::open(&common.addr).await?;
-    cluster.catch_up().await;
+    let mut cluster = match command {
+        Command::Status => Cluster::newest(&common.addr).await?,
+        Command::Finalize { .. } => Cluster::current(&common.addr).await?,
+    };
     let mut status = Status::of(&cluster).await;
     if let Command::Finalize { without } = command
         && cluster.map.version() < NEWEST

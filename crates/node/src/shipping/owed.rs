@@ -37,7 +37,7 @@ pub(super) fn find_writes(
     let (expected, secured) = known.flatten().ok_or(ShippingError::NoLog)?;
     let lacking = if reads_archive {
         let archive = link.access.open(&map, &link.destination())?;
-        let debts = archive.debts()?;
+        let debts = archive.debts(link.since)?;
         link.debts.lock().clone_from(&debts);
         let wanted =
             if debtors.is_empty() { vec![] } else { archive.wants_from(debts.oldest_of(debtors))? };
@@ -51,7 +51,7 @@ pub(super) fn find_writes(
 
 /// For a removal while the archive is away. If it fails, what the node knew before still holds.
 pub(super) fn learn_debts(link: &Link) {
-    if let Some(Ok(debts)) = link.archive.get().map(Archive::debts) {
+    if let Some(Ok(debts)) = link.archive.get().map(|archive| archive.debts(link.since)) {
         *link.debts.lock() = debts;
     }
 }

@@ -27,8 +27,7 @@ const FORCED_STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common: &Common) -> Result<()> {
     let url = url.parse::<Location>()?.to_string();
-    let mut cluster = Cluster::open(&common.addr).await?;
-    cluster.catch_up().await;
+    let mut cluster = Cluster::current(&common.addr).await?;
     let present = cluster.map.archive().map(|setting| setting.destination.clone());
     let tick = tick.or(present.as_ref().map(|present| present.tick)).unwrap_or(Duration::from_secs(1));
     let wanted = Destination { url, tick };
@@ -61,21 +60,14 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
 }
 
 pub async fn now(new_base: bool, common: &Common) -> Result<()> {
-    let mut cluster = Cluster::open(&common.addr).await?;
-    cluster.catch_up().await;
+    let mut cluster = Cluster::current(&common.addr).await?;
     print_restorable(wait_until_confirmed(&mut cluster, new_base).await?, common);
     Ok(())
 }
 
 pub async fn stop(force: bool, common: &Common) -> Result<()> {
-    let mut cluster = Cluster::open(&common.addr).await?;
-    let is_current = cluster.catch_up().await;
+    let mut cluster = Cluster::current(&common.addr).await?;
     let Some(to) = cluster.map.archive().map(|setting| setting.destination.clone()) else {
-        if !is_current {
-            return Err(Exit::Unreachable.because(
-                "the nodes that answer know of no archive, but they are too few to tell; see `tessera status`",
-            ));
-        }
         common.print(json!({"at": null}), "The cluster has no archive.");
         return Ok(());
     };

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tessera_api::pb;
+use tessera_api::{name_of, pb};
 use tessera_console::ArchiveHealth;
 use tessera_model::{Epoch, Key, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
@@ -16,7 +16,7 @@ use super::health::failures;
 use crate::alarms::needing;
 use crate::cluster::{Cluster, PATIENCE, ask, ask_each};
 use crate::exit::Exit;
-use crate::output::note;
+use crate::output::{note, some_of};
 
 /// For a node that reads the archive's indexes. So many are asked in turn.
 const READER_PATIENCE: Duration = Duration::from_secs(20);
@@ -28,18 +28,18 @@ enum Risk {
     HasLeftovers,
     /// Some writes were found nowhere else.
     Unaccounted,
-    /// Some nodes' release cannot tell what they have.
+    /// No node's release can tell.
     Unknown,
 }
 
-/// Gives the nodes a few ticks to ship. A node that `is_drained` must ship all that it has.
-async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk> {
-    let Some((member, archive)) = cluster.map.member_named(name).zip(cluster.map.archive()) else {
+/// Gives the nodes a few ticks to ship. One that `is_drained` must ship all that it has.
+async fn assess(cluster: &Cluster, leavers: &[NodeId], is_drained: bool) -> Result<Risk> {
+    let Some(archive) = cluster.map.archive().filter(|_| !leavers.is_empty()) else {
         return Ok(Risk::None);
     };
-    let deadline = Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5);
+    let (deadline, mut now) = (Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5), None);
     loop {
-        let report = cluster.reports(|node| is_drained && node == member.id).await.remove(&member.id);
+        let report = cluster.reports(|node| is_drained && leavers == [node]).await.remove(&leavers[0]);
         let is_late = Instant::now() >= deadline;
         let risk = match report.filter(|report| !report.candidate).map(|report| report.archive) {
             Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
@@ -47,7 +47,7 @@ async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk>
             Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
             // It is starting, and will tell soon.
             Some(None) if !is_late => Risk::Unaccounted,
-            _ => risk_without(cluster, &[member.id]).await?,
+            _ => risk_without(cluster, leavers, &mut now).await?,
         };
         if matches!(risk, Risk::None | Risk::Unknown) || is_late {
             return Ok(risk);
@@ -56,33 +56,46 @@ async fn assess(cluster: &Cluster, name: &str, is_drained: bool) -> Result<Risk>
     }
 }
 
-/// Whether the archive and the other nodes' logs lack writes that these nodes may have.
-pub async fn may_have_last_copy(cluster: &Cluster, nodes: &[NodeId]) -> Result<bool> {
-    Ok(!nodes.is_empty() && risk_without(cluster, nodes).await? == Risk::Unaccounted)
+async fn assess_drained(cluster: &Cluster, name: &str) -> Result<Risk> {
+    assess(cluster, cluster.map.member_named(name).map(|member| member.id).as_slice(), true).await
 }
 
-async fn risk_without(cluster: &Cluster, leavers: &[NodeId]) -> Result<Risk> {
+/// Whether the archive and the other nodes' logs lack writes that these nodes may have by that time.
+pub async fn may_have_last_copy(cluster: &Cluster, nodes: &[NodeId], now: Timestamp) -> Result<bool> {
+    Ok(!nodes.is_empty() && risk_without(cluster, nodes, &mut Some(now)).await? == Risk::Unaccounted)
+}
+
+/// A node of release 0.8.0 cannot tell what its log has. So beside one, all writes up to `now` must be found without it.
+async fn risk_without(cluster: &Cluster, leavers: &[NodeId], now: &mut Option<Timestamp>) -> Result<Risk> {
     let others = cluster.present().filter(|member| !leavers.contains(&member.id));
     let mut others = Vec::from_iter(others.map(|member| &member.profile.client_address));
     fastrand::shuffle(&mut others);
     let debtors = Vec::from_iter(leavers.iter().map(|node| node.0));
     let request = |reads_archive| pb::FindWritesRequest { debtors: debtors.clone(), reads_archive };
     let answers = ask_each(&others, PATIENCE, async |admin| admin.find_writes(request(false)).await).await;
-    let (mut all, mut readers) = (vec![], vec![]);
+    let (mut all, mut readers, mut has_old_nodes) = (vec![], vec![], false);
     for (address, answer) in others.iter().zip(answers) {
         match answer {
             Ok(found) => {
                 all.push(found);
                 readers.push(address);
             }
-            Err(status) if status.code() == Code::Unimplemented => return Ok(Risk::Unknown),
+            Err(status) if status.code() == Code::Unimplemented => has_old_nodes = true,
             Err(status) if status.code() == Code::PermissionDenied => {
                 return Err(Exit::Denied.because(status.message()));
             }
             Err(_) => {}
         }
     }
-    let kept = kept_by(&all, cluster.map.epoch());
+    let mut kept = kept_by(&all, cluster.map.epoch());
+    if has_old_nodes {
+        let Some(address) = readers.first() else { return Ok(Risk::Unknown) };
+        if now.is_none() {
+            let cut = ask(address, PATIENCE, async |admin| admin.cut_now(pb::CutNowRequest {}).await).await;
+            *now = cut.ok().map(|cut| Timestamp(cut.at));
+        }
+        now.inspect(|&now| kept.add(&Region { span: Span::data(), times: now..Timestamp::MAX }));
+    }
     let is_safe = |found: &pb::FindWritesResponse| regions_of(&found.lacking).without(&kept).is_empty();
     if all.iter().any(is_safe) {
         return Ok(Risk::None);
@@ -116,7 +129,7 @@ fn regions_of<'a>(regions: impl IntoIterator<Item = &'a pb::Region>) -> Regions 
 }
 
 pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result<()> {
-    let why = match assess(cluster, name, true).await? {
+    let why = match assess_drained(cluster, name).await? {
         Risk::HasLeftovers if !force => {
             "has unshipped writes, and may have their last copy; try again once it can write to the archive"
         }
@@ -133,18 +146,26 @@ pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result
 
 /// It is silent if a range needs the disk. That has a refusal of its own, which `--force` would overrule too.
 pub async fn check_disowning(cluster: &Cluster, name: &str) -> Result<()> {
-    if assess(cluster, name, false).await? != Risk::Unaccounted
-        || needing(&cluster.map, &cluster.reports(|_| true).await, cluster.node(name)?.id).is_some()
-    {
+    let node = cluster.node(name)?.id;
+    match check_loss(cluster, &[node]).await {
+        Err(_) if needing(&cluster.map, &cluster.reports(|_| true).await, node).is_some() => Ok(()),
+        checked => checked,
+    }
+}
+
+/// Refuses unless the archive can do without these members' disks.
+pub async fn check_loss(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
+    if assess(cluster, nodes, false).await? != Risk::Unaccounted {
         return Ok(());
     }
     Err(Exit::Refused.because(format!(
-        "the disk of {name} may have the last copy of unshipped writes; let it ship them, or accept a gap in the archive with --force"
+        "the disk of {} may have the last copy of unshipped writes; let it ship them, or accept a gap in the archive with --force",
+        some_of(nodes.iter().map(|&node| name_of(&cluster.map, node)))
     )))
 }
 
 pub async fn warn_of_unshipped_writes(cluster: &Cluster, name: &str) {
-    warn(cluster, name, assess(cluster, name, true).await.unwrap_or(Risk::Unknown)).await
+    warn(cluster, name, assess_drained(cluster, name).await.unwrap_or(Risk::Unknown)).await
 }
 
 /// A node of an older build tells only whether its last try has failed.

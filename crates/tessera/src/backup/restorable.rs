@@ -90,7 +90,7 @@ pub async fn wait_until_shipped(cluster: &mut Cluster) -> Result<Timestamp> {
         let reports = cluster.reports(|node| left.contains(&node)).await;
         let word_of = |node: &NodeId| reports.get(node).and_then(is_behind);
         left.retain(|node| word_of(node) != Some(false));
-        if left.iter().all(|node| word_of(node).is_none()) && !may_have_last_copy(cluster, &left).await? {
+        if left.iter().all(|node| word_of(node).is_none()) && !may_have_last_copy(cluster, &left, at).await? {
             return Ok(at);
         }
         if shown_at.elapsed() >= SHOWN_EVERY {

@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { name, undo, force }: Args, authority: &Path, common: &Common) -> Result<()> {
-    let mut cluster = Cluster::open(&common.addr).await?;
+    let mut cluster = Cluster::current(&common.addr).await?;
     if !undo && !force {
         check_name(&cluster, authority, &name)?;
     }
@@ -70,7 +70,7 @@ fn check_name(cluster: &Cluster, authority: &Path, name: &str) -> Result<()> {
 }
 
 pub async fn list(common: &Common) -> Result<()> {
-    let map = Cluster::open(&common.addr).await?.map;
+    let map = Cluster::newest(&common.addr).await?.map;
     let names = Vec::from_iter(map.revoked().names());
     if names.is_empty() {
         note("no certificate is revoked");

@@ -57,7 +57,7 @@ pub fn read(
         return Err(unquiet(format!("the range from \"{start}\" changed while it was read")));
     }
     if let Some(mut source) = source {
-        Handle::current().block_on(source.catch_up());
+        Handle::current().block_on(source.make_current())?;
         ArchivedSettings::add_to(import, &source.map);
     }
     Ok(())

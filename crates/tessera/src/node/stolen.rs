@@ -18,6 +18,7 @@ use tonic::Code;
 
 use super::{ASKING_PAUSE, revoke};
 use crate::alarms::needing;
+use crate::backup::check_loss;
 use crate::certificate;
 use crate::cluster::{Cluster, PATIENCE, ask_each};
 use crate::common::Common;
@@ -30,13 +31,17 @@ const GRACE: Duration = Duration::from_secs(10);
 type Members = BTreeSet<NodeId>;
 
 /// It may be repeated, and may follow a plain removal.
-pub async fn remove(cluster: &mut Cluster, name: &str, common: &Common) -> Result<()> {
+pub async fn remove(cluster: &mut Cluster, name: &str, force: bool, common: &Common) -> Result<()> {
     if certificate::tls().is_none() {
         return Err(Exit::Invalid.because(
             "--stolen needs a cluster with TLS; without it, whoever reaches the port for peers counts as a node",
         ));
     }
     if cluster.map.can_remove(name) {
+        if !force {
+            // The node's own word counts for nothing.
+            check_loss(cluster, &Vec::from_iter(cluster.map.member_named(name).map(|it| it.id))).await?;
+        }
         revoke(cluster, name).await?;
     } else if !cluster.map.has_removed(name) {
         return Err(Exit::Refused.because(format!(
@@ -44,7 +49,7 @@ pub async fn remove(cluster: &mut Cluster, name: &str, common: &Common) -> Resul
         )));
     }
     // The exit code of a step would say that nothing has changed.
-    let disowned = disown_the_unaware(cluster).await.map_err(|error| {
+    let disowned = disown_the_unaware(cluster, force).await.map_err(|error| {
         anyhow!(
             "{name} was removed, but some members may still trust its key: {error:#}. Replace the authority before \
              they return. The command may be repeated"
@@ -61,7 +66,7 @@ pub async fn remove(cluster: &mut Cluster, name: &str, common: &Common) -> Resul
 }
 
 /// Returns the names of the members that it has disowned.
-async fn disown_the_unaware(cluster: &mut Cluster) -> Result<Vec<String>> {
+async fn disown_the_unaware(cluster: &mut Cluster, force: bool) -> Result<Vec<String>> {
     let mut disowned = vec![];
     loop {
         let map = cluster.map.clone();
@@ -73,6 +78,9 @@ async fn disown_the_unaware(cluster: &mut Cluster) -> Result<Vec<String>> {
         }
         *cluster = Cluster::open(&addresses(&map, &aware)).await?;
         check_majorities(cluster, &unaware).await?;
+        if !force {
+            check_loss(cluster, &Vec::from_iter(unaware.iter().copied())).await?;
+        }
         for node in unaware {
             disown(cluster, node).await?;
             let name = name_of(&map, node);

@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tessera_client::{Client, Entry, RequestId, Scan, Transaction};
+use tessera_model::Timestamp;
 use tokio::runtime::Runtime;
 
 use crate::harness::{Dev, Ended, eventually, tessera};
@@ -230,7 +231,7 @@ fn a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow() {
     let (place, runtime, paid) = (Place::new(), Runtime::new().unwrap(), RequestId::new("alice"));
     let url = format!("file://{}/archive", place.0.path().display());
     // The machine of the restore may be a little slow too.
-    let at = tessera_model::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64)
+    let at = Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64)
         + std::time::Duration::from_secs(50);
     let mut import = tessera_archive::Import::new(tessera_archive::Options::new(|_| true));
     import.push(1, b"alice", b"70", tessera_model::Version { at, ..Default::default() }).unwrap();
@@ -240,4 +241,18 @@ fn a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow() {
     let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
     let again = runtime.block_on(client.transact(Transaction::new().add("alice", -30).id(paid)));
     assert!(again.unwrap_err().to_string().contains("the id is older"));
+}
+
+#[test]
+fn the_same_rows_with_other_revocations_do_not_land_on_an_earlier_import() {
+    let place = Place::new();
+    let import = |epoch, settings: &str| {
+        let mut import = tessera_archive::Import::new(tessera_archive::Options::new(|_| true));
+        import.push(1, b"alice", b"70", tessera_model::Version { at: Timestamp(5), ..Default::default() })?;
+        import.set_settings(epoch, settings.into());
+        import.finish(&format!("file://{}/archive", place.0.path().display()), Timestamp(9), || ())
+    };
+    import(7, "nobody is revoked").unwrap();
+    import(8, "nobody is revoked").unwrap();
+    assert!(matches!(import(2, "mallory is revoked"), Err(tessera_archive::Error::Foreign { .. })));
 }

@@ -64,3 +64,36 @@ fn a_dead_node_whose_fellows_have_its_writes_is_removed_though_the_archive_is_aw
     back_up(&dev, &bank, "stop");
     assert!(place.window().contains(&first));
 }
+
+#[test]
+fn a_node_that_died_before_the_backup_was_started_again_owes_it_nothing() {
+    let place = Place::folder();
+    let (dev, mut bank, _) = start("--nodes 4 --zones 1 --ranges 1", &place);
+    place_on(&dev, ["n2", "n3", "n4"]);
+    kill(&dev, "n4");
+    let again = format!("start --to {} --tick 200ms --without n4", place.url);
+    for line in ["stop", &again, "stop", &again] {
+        back_up(&dev, &bank, line);
+        bank.wait_for_transfers(100);
+    }
+    bank.close();
+    dev.run("node drain n4").succeeds();
+    dev.run("node remove n4").succeeds();
+}
+
+#[test]
+fn a_stolen_node_takes_the_last_copy_of_no_write_with_it_unless_that_is_forced() {
+    let (mut place, old) = (Place::folder(), ["n4", "n5", "n6"]);
+    let dev = Dev::start("--nodes 6 --zones 1 --ranges 1 --tls");
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    place_on(&dev, old);
+    place.go_away();
+    dev.run("put a/alice 100").succeeds();
+    let drains = old.map(|name| dev.spawn(["node", "drain", name]));
+    drains.into_iter().for_each(|mut drain| drop(drain.wait().succeeds()));
+    old.into_iter().for_each(|name| kill(&dev, name));
+    dev.run("node remove n4 --stolen").fails(4, "may have the last copy of unshipped writes");
+    dev.run("node remove n4 --force").succeeds();
+    dev.run("node remove n4 --stolen").fails(1, "may have the last copy of unshipped writes");
+    assert_eq!(strings(&dev.json("node remove n4 --stolen --force")["disowned"]), ["n5", "n6"]);
+}

@@ -122,6 +122,33 @@ tests:
           - exp_labels: {job: tessera, severity: page}
             exp_annotations: {summary: "No node answers"}
 
+  - name: targets that vanish are missed, beside another cluster and for good
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tessera", instance="n1"}', values: 1x4 stale}
+      - {series: 'up{job="tessera", instance="n2"}', values: 1x19 stale}
+      - {series: 'tessera_members{job="tessera", instance="n2", standing="active"}', values: 2x19 stale}
+      - {series: 'tessera_members{job="tessera", instance="n2", standing="lost"}', values: 1x19 stale}
+      - {series: 'up{job="tessera-other", instance="n1"}', values: 1x29 stale}
+    alert_rule_test:
+      - {alertname: TesseraNodesMissing, eval_time: 8m}
+      - alertname: TesseraNodesMissing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: ticket}
+            exp_annotations: {summary: "Members that Prometheus has no target for: 1"}
+      - {alertname: TesseraClusterDown, eval_time: 15m}
+      - alertname: TesseraClusterDown
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "No node answers"}
+      - alertname: TesseraClusterDown
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No node answers"}
+
   - name: a node that is left behind, unlike one that is an epoch late
     interval: 1m
     input_series:

@@ -88,8 +88,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+      - alert: TesseraNodesMissing
+        expr: |
+          min by (job) (sum without (standing) (tessera_members{standing!="lost"}))
+            - count by (job) (up{job=~"tessera.*"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Members that Prometheus has no target for: {{ $value }}"
+      # Targets that are found by discovery do not fail when they go. Their series end.
       - alert: TesseraClusterDown
-        expr: max by (job) (up{job=~"tessera.*"}) == 0
+        expr: |
+          group by (job) (last_over_time(up{job=~"tessera.*"}[1d])) unless on (job) up == 1
+            or absent_over_time(up{job=~"tessera.*"}[1d])
         for: 1m
         labels: {severity: page}
         annotations:

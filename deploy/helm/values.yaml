@@ -32,7 +32,7 @@ resources:
 # Further flags of `tessera serve`.
 args: []
 
-# These go into each node's pod as they are.
+# These go into each node's pod as they are, and the first five into the Job's too.
 env: []
 volumes: []
 volumeMounts: []

@@ -6,6 +6,7 @@
 mod archive;
 mod exposition;
 mod health;
+mod majority;
 mod metrics;
 mod page;
 mod survey;
@@ -21,6 +22,7 @@ use tessera_node::Handle;
 use tessera_server::restrict;
 
 pub use self::archive::ArchiveHealth;
+pub use self::majority::is_heard;
 use self::watch::Watch;
 
 /// The node whose port this is.

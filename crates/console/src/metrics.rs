@@ -50,7 +50,7 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck], archived: Option<Archiv
         "The newest cluster version that this node's release speaks.",
     )
     .value(tessera_map::ClusterVersion::NEWEST.number());
-    out.gauge("tessera_serving", "Whether the node takes requests.").value(u8::from(report.serving));
+    out.gauge("tessera_serving", "Whether the node takes requests.").value(u8::from(report.available));
     if let Some(expires) = host.tls.as_ref().and_then(|tls| tls.expires().duration_since(UNIX_EPOCH).ok()) {
         out.gauge(
             "tessera_certificate_expiry_timestamp_seconds",

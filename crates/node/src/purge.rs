@@ -76,7 +76,10 @@ impl<'a> Purge<'a> {
         self.until_gone(log, "its change log to be archived; see `tessera backup status`").await?;
         let kept = self
             .on_disk(move |disk| {
-                Ok([disk.store.unpurged(keep_backlog)?, disk.halves.earlier_disks()?].concat())
+                let kept = [disk.store.unpurged(keep_backlog)?, disk.halves.earlier_disks()?].concat();
+                disk.store.sync_folders()?;
+                disk.halves.sync_other_folders()?;
+                Ok(kept)
             })
             .await?;
         if self.node.call(|node| node.author()).await? == incarnation {

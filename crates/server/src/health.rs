@@ -33,7 +33,7 @@ fn judge(report: &Report) -> Option<&'static str> {
         Report { stalled: true, .. } => {
             "the disk has stalled or is full; stop no other node until this one is ready\n"
         }
-        Report { serving: false, .. } => "not serving; `tessera status` says why\n",
+        Report { available: false, .. } => "not serving; `tessera status` says why\n",
         Report { behind: true, .. } => "catching up; stop no other node until this one is ready\n",
         _ => return None,
     })
@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_node_that_is_behind_or_stalled_is_not_ready() {
-        let serving = || Report { serving: true, ..Report::default() };
+        let serving = || Report { available: true, ..Report::default() };
         assert_eq!(judge(&serving()), None);
         assert!(judge(&Report { behind: true, ..serving() }).is_some());
         assert!(judge(&Report { stalled: true, ..serving() }).is_some());

@@ -96,6 +96,14 @@ impl Store {
         Ok(folder::sync(&self.folder.join("backlog"))?)
     }
 
+    /// Has no power cut bring back the files that are gone.
+    pub fn sync_folders(&self) -> Result<(), Error> {
+        for place in folder::list(&self.folder)?.iter().filter(|place| place.is_dir()).chain([&self.folder]) {
+            folder::sync(place)?;
+        }
+        Ok(())
+    }
+
     /// What may hold old rows, and is kept because live ones may depend on it.
     pub fn unpurged(&self, kept_backlog: bool) -> Result<Vec<PathBuf>, Error> {
         let (mut places, backlog) = (damaged_files(&self.folder), self.folder.join("backlog"));

@@ -39,6 +39,7 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const FOLLOW: Duration = Duration::from_millis(500);
 /// How long a change may take, and how long the map is watched for one whose fate is unknown.
 const CHANGE: Duration = Duration::from_secs(10);
+const MAP_WAIT_MS: u32 = 2000;
 pub const CALLS_AT_ONCE: usize = 256;
 
 pub type Admin = AdminClient<ClusterChannel>;
@@ -111,6 +112,15 @@ pub async fn ask_each<T>(
 ) -> Vec<Result<T, Status>> {
     let calls = stream::iter(addresses).map(async |address| ask(address.as_ref(), limit, &call).await);
     calls.buffered(CALLS_AT_ONCE).collect().await
+}
+
+/// Fails unless a node that has `reported` one epoch has, or soon gets, the other.
+pub async fn require_epoch(admin: &mut Admin, reported: u64, wanted: Epoch) -> Result<(), Status> {
+    let news = pb::StatusRequest { known_epoch: wanted.0 - 1, wait_ms: MAP_WAIT_MS };
+    if reported < wanted.0 && admin.status(news).await?.get_ref().epoch < wanted.0 {
+        return Err(Status::unavailable("the node lacks the newest map"));
+    }
+    Ok(())
 }
 
 pub struct Cluster {

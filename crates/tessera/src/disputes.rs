@@ -90,7 +90,7 @@ fn values(reports: &Reports, range: u64) -> String {
 pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, common: &Common) -> Result<()> {
     let node = cluster.node(name)?.id;
     if !cluster.range(range)?.holders().contains(&node) {
-        return Err(Exit::Refused.because(format!("{name} holds no replica of range {range}")));
+        return Err(cluster.refusal(format!("{name} holds no replica of range {range}")));
     }
     if !overrule(cluster, &[node], Ruling::KeepRows(pb::KeptRows { name: name.into(), range: range.0 }))
         .await?

@@ -20,7 +20,7 @@ use tessera_model::{Key, Timestamp, VALUE_BYTES_MAX, Version};
 
 use crate::backup::{Access, Counts, time};
 use crate::common::Common;
-use crate::exit::Exit;
+use crate::exit::{self, Exit};
 use crate::founding::CLOCK_TOLERANCE;
 use crate::output::{count, note};
 
@@ -73,7 +73,11 @@ pub async fn run(Args { file, from_cluster, to, access }: Args, common: &Common)
             Some(file) => read(&file, &mut import, counts)?,
             None => cluster::read(&from_cluster, meant, &mut import, counts)?,
         }
-        Ok((import.finish(&to, time::now(), || counts.add_row())?, counts.rows()))
+        let on_row = || {
+            exit::note_change();
+            counts.add_row()
+        };
+        Ok((import.finish(&to, time::now(), on_row)?, counts.rows()))
     });
     let (at, rows) = work.await?;
     if at > time::now() + CLOCK_TOLERANCE {

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! 1  the replicas of its ranges are compared, which shows that each has applied the deletions
-//! 2  every node forgets the attempts that it knows, so none can pass an old value on
+//! 2  every node has a map as new as that of step 1, so it has dropped the rows that it no longer holds,
+//!    and forgets the attempts that it knows, so none can pass an old value on
 //! 3  if one of those ranges was moving, all that is done again, since a copy may carry old values too
 //! 4  every node rewrites its files, as any may have held the rows or a transaction that wrote them
 //! ```
@@ -17,11 +18,11 @@ use serde_json::json;
 use tessera_access::Privilege;
 use tessera_api::pb;
 use tessera_map::{Map, Member, Range};
-use tessera_model::{NodeId, Span};
+use tessera_model::{Epoch, NodeId, Span};
 
 use crate::certificate;
 use crate::check::walk::{Checked, walk};
-use crate::cluster::{CALLS_AT_ONCE, Cluster, PATIENCE, ask, ask_each};
+use crate::cluster::{CALLS_AT_ONCE, Cluster, PATIENCE, ask, ask_each, require_epoch};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{count, escape, note, unescape};
@@ -56,9 +57,11 @@ pub async fn run(Args { prefix, timeout }: Args, common: &Common) -> Result<()> 
     let began = Instant::now();
     let mut left = loop {
         let compared = walk(cluster, |range| range.span.overlaps(&span)).await?;
-        let mut left = ask_all(cluster.present().map(|member| (member, request.clone()))).await;
+        let mut left =
+            ask_all(cluster.map.epoch(), cluster.present().map(|member| (member, request.clone()))).await;
         left.extend(compared.iter().flat_map(unproven));
-        cluster.follow().await;
+        cluster.catch_up().await;
+        left.extend(cluster.doubt().map(|doubt| format!("newer members and copies, since {doubt}")));
         match compared.iter().find(|checked| !has_rested(&cluster.map, &checked.range)) {
             None => break left,
             Some(moving) if began.elapsed() < timeout => {
@@ -85,7 +88,9 @@ pub async fn run(Args { prefix, timeout }: Args, common: &Common) -> Result<()> 
             keep_backlog: needed.contains(&node),
             ..request.clone()
         };
-        left.extend(ask_all(members.into_iter().map(|member| (member, order(member.id)))).await);
+        left.extend(
+            ask_all(cluster.map.epoch(), members.into_iter().map(|member| (member, order(member.id)))).await,
+        );
     }
     let lost = cluster.map.members().filter(|member| !cluster.map.is_present(member.id));
     left.extend(lost.map(|member| format!("{}: the disk that it has lost", member.profile.name)));
@@ -119,7 +124,7 @@ async fn needed_backlogs(cluster: &Cluster) -> BTreeSet<NodeId> {
     cluster.map.ranges().filter(|range| lags(range)).flat_map(|range| range.holders()).collect()
 }
 
-async fn ask_all(orders: impl Iterator<Item = (&Member, pb::PurgeRequest)>) -> Left {
+async fn ask_all(epoch: Epoch, orders: impl Iterator<Item = (&Member, pb::PurgeRequest)>) -> Left {
     let calls = stream::iter(orders).map(async |(member, request)| {
         let limit = PATIENCE + 2 * Duration::from_millis(request.patience_ms.into());
         let (name, address) = (&member.profile.name, &member.profile.client_address);
@@ -129,7 +134,11 @@ async fn ask_all(orders: impl Iterator<Item = (&Member, pb::PurgeRequest)>) -> L
                 .await
             {
                 Ok(report) if report.member == member.id.0 => {
-                    ask(address, limit, async |admin| admin.purge(request).await).await
+                    ask(address, limit, async |admin| {
+                        require_epoch(admin, report.epoch, epoch).await?;
+                        admin.purge(request).await
+                    })
+                    .await
                 }
                 Ok(_) => return vec![format!("{name}: it is starting, or another node has its address")],
                 Err(_) => return vec![format!("{name}: it does not answer")],

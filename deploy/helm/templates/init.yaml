@@ -29,13 +29,26 @@ spec:
           env:
             - {name: TESSERA_CERTS, value: /etc/tessera/certs}
             - {name: TESSERA_ADDR, value: {{ join "," $founders | quote }}}
+            # A restore reaches the archive as the nodes do.
+            {{- range .Values.env }}
+            - {{ toJson . }}
+            {{- end }}
           {{- include "tessera.unprivileged" . | nindent 10 }}
           volumeMounts:
             - {name: certs, mountPath: /etc/tessera/certs, readOnly: true}
+            - {name: sorting, mountPath: /var/tmp}
+            {{- range .Values.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
+        # Commands that read an archive sort there.
+        - {name: sorting, emptyDir: {}}
         - name: certs
           projected:
             defaultMode: 0440
             sources:
               - secret: {name: {{ .Release.Name }}-init}
+        {{- range .Values.volumes }}
+        - {{ toJson . }}
+        {{- end }}
 {{- end }}

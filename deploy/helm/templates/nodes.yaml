@@ -97,10 +97,13 @@ spec:
             - {name: data, mountPath: /var/lib/tessera}
             - {name: anchors, mountPath: /run/tessera}
             - {name: certs, mountPath: /etc/tessera/certs, readOnly: true}
+            - {name: sorting, mountPath: /var/tmp}
             {{- range $.Values.volumeMounts }}
             - {{ toJson . }}
             {{- end }}
       volumes:
+        # Commands that read an archive sort there.
+        - {name: sorting, emptyDir: {}}
         # The anchor must be in memory and outlast the pod, or each new pod would count as a reboot.
         - name: anchors
           hostPath:

@@ -89,6 +89,10 @@ class Pod:
             folder = self._site.disk / f"{volume['name']}-{self.name}"
             shutil.rmtree(folder, ignore_errors=True)
             self._project(volume["projected"], folder)
+        elif "emptyDir" in volume:
+            folder = self._site.disk / f"{volume['name']}-{self.name}"
+            shutil.rmtree(folder, ignore_errors=True)
+            run("mkdir", "--mode=777", folder)
         else:
             folder = self._site.disk / str(volume["persistentVolumeClaim"]["claimName"])
             (folder / "lost+found").mkdir(parents=True, exist_ok=True)

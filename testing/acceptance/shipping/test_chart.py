@@ -90,6 +90,18 @@ def check_policies(kubernetes: Kubernetes) -> None:
         assert "cpu" not in pod["containers"][0]["resources"]["limits"]
 
 
+def test_the_job_has_what_a_restore_needs() -> None:
+    values: dict[str, list[object]] = {
+        "env": [{"name": "AWS_REGION", "value": "here"}],
+        "volumes": [{"name": "archive", "nfs": {"path": "/", "server": "nas"}}],
+        "volumeMounts": [{"mountPath": "/archive", "name": "archive"}],
+    }
+    texts = {key: json.dumps(value, separators=(",", ":")) for key, (value,) in values.items()}
+    flags = [f"--set-json={key}=[{text}]" for key, text in texts.items()]
+    job = run("helm", "template", CHART, f"--values={CHART}/example.yaml", "-s", "templates/init.yaml", *flags)
+    assert all(text in job for text in [*texts.values(), "mountPath: /var/tmp"])
+
+
 @pytest.mark.parametrize(
     ("value", "complaint"),
     [

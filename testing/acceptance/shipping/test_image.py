@@ -37,3 +37,4 @@ def test_a_cluster_runs_from_the_images_files() -> None:
         for name in names:
             eventually(partial(site.answers, name, "/readyz"))
         assert len(list(site.memory.glob("*/tessera-65532/*"))) == 3
+        assert (image.root / "var/tmp").stat().st_mode & 0o777 == 0o777

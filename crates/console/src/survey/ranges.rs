@@ -8,6 +8,7 @@ use tessera_map::Range;
 use tessera_model::NodeId;
 
 use super::{Round, rounded};
+use crate::is_heard;
 
 /// How much of a key is shown.
 const KEY_BYTES_MAX: usize = 48;
@@ -18,7 +19,7 @@ enum Health {
     Whole,
     /// A replica is silent, lost or catching up.
     Degraded,
-    /// Too few replicas answer to make a majority.
+    /// Too few replicas work, and hear each other, to make a majority.
     Unavailable,
 }
 
@@ -41,10 +42,14 @@ impl RangeView {
         let holders = range.holders();
         let condition = |node| replica(range, node, round).map(pb::RangeReport::condition);
         // A node that answers but does not list the range is only an epoch ahead or behind.
-        let votes = |node| round.report(node).is_some() && condition(node) != Some(pb::Condition::Unvouched);
+        let stands_still =
+            |it| matches!(it, pb::Condition::Unvouched | pb::Condition::Halted | pb::Condition::Disputed);
+        let votes = |node| round.report(node).is_some() && !condition(node).is_some_and(stands_still);
         let is_current =
             |&node: &NodeId| votes(node) && condition(node).is_none_or(|it| it == pb::Condition::Current);
-        let health = if !range.generations().all(|open| open.quorum(votes)) {
+        let health = if !range.generations().all(|open| open.quorum(votes))
+            || !is_heard(round.map, range, |node| round.report(node))
+        {
             Health::Unavailable
         } else if range.replicas().iter().all(is_current) {
             Health::Whole

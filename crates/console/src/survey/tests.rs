@@ -9,6 +9,7 @@ struct Cluster {
     map: Map,
     survey: Survey,
     now: Instant,
+    edit: fn(&mut pb::ReportResponse),
 }
 
 impl Cluster {
@@ -27,7 +28,7 @@ impl Cluster {
         let boundaries: Vec<_> = (1..ranges).map(|index| Key::new(format!("acct/{index:08}"))).collect();
         let layout = founding_layout(&founders, &boundaries, 3);
         let map = Map::found(ClusterId(1), Settings::default(), founders, layout);
-        Self { map, survey: Survey::new("n1".into()), now: Instant::now() }
+        Self { map, survey: Survey::new("n1".into()), now: Instant::now(), edit: |_| () }
     }
 
     /// A second later, each node says how many requests it has committed, or stays silent.
@@ -44,8 +45,9 @@ impl Cluster {
                 ..Default::default()
             });
             let (answers, ranges) = ([("committed".into(), total)].into(), ranges.collect());
-            let report =
+            let mut report =
                 pb::ReportResponse { serving: true, answers, latencies, ranges, ..Default::default() };
+            (self.edit)(&mut report);
             Some((member.id, (self.now, report)))
         });
         json!(self.survey.round(&self.map, heard.collect(), SystemTime::UNIX_EPOCH, Duration::ZERO))
@@ -97,4 +99,16 @@ fn a_thousand_nodes_make_a_small_picture_and_a_lost_zone_one_event() {
         json!([{"at_ms": 0, "change": "silent", "nodes": 333, "names": ["n3", "n6", "n9"]}])
     );
     assert!(picture.to_string().len() < 512 << 10);
+}
+
+#[test]
+fn a_range_is_unavailable_if_it_has_halted_or_its_replicas_do_not_hear_each_other() {
+    let health =
+        |edit| Cluster { edit, ..Cluster::new(3, 1) }.round(&[Some(0); 3])["ranges"][0]["health"].take();
+    assert_eq!(health(|_| ()), "whole");
+    assert_eq!(health(|report| report.ranges[0].condition = pb::Condition::Halted.into()), "unavailable");
+    let deafen = |report: &mut pb::ReportResponse| {
+        report.quiet = ["n2", "n3"].map(|name| pb::QuietPeer { name: name.into(), quiet_ms: 5000 }).into()
+    };
+    assert_eq!(health(deafen), "unavailable");
 }

@@ -50,7 +50,7 @@ impl<'a> Ledger<'a> {
                 let is_new = |last: &Move| last.reason == Reason::Load && last.to == Some(from.id());
                 let margin = match hot_load(from) > load {
                     true => MARGIN,
-                    false if self.recent_move(range).is_some_and(is_new) => LONE_MARGINS.1,
+                    false if self.recent_moves(range).last().is_some_and(is_new) => LONE_MARGINS.1,
                     false => LONE_MARGINS.0,
                 };
                 for to in self.accounts.iter().filter(|_| crowding > CROWDED_SHARE) {

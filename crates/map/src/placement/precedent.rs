@@ -1,7 +1,7 @@
 //! Leaving recent moves alone.
 //!
 //! The gauges show the present hour. A move for load was made for a peak that may come again, and an operator's for
-//! reasons that no gauge shows. Each range remembers its last move, and the planner says which of those are recent.
+//! reasons that no gauge shows. Each range remembers such moves, and the planner says which of those are recent.
 
 use std::collections::BTreeSet;
 
@@ -18,11 +18,8 @@ impl<'a> Ledger<'a> {
         if is_urgent || !matches!(reason, Reason::Bytes | Reason::Load | Reason::ReplicaSets) {
             return false;
         }
-        let reverses = self.recent_move(range).is_some_and(|last| match last.reason {
-            Reason::Operator => last.from == Some(to) || last.to == Some(from),
-            Reason::Load => last.from == Some(to),
-            _ => false,
-        });
+        let reverses =
+            self.recent_moves(range).any(|past| past.shunned() == Some(to) || past.chosen() == Some(from));
         // In a quiet hour nothing shows which ranges it could not carry at the peak.
         reverses || reason != Reason::Load && self[to].is_at_ease && self.was_relieved(&self[to])
     }
@@ -30,14 +27,15 @@ impl<'a> Ledger<'a> {
     /// Whether it has lately given up a range because it was too busy.
     pub fn was_relieved(&self, account: &Account) -> bool {
         let find = || -> BTreeSet<_> {
-            let moves = self.map.ranges().filter_map(|range| self.recent_move(range));
+            let moves = self.map.ranges().flat_map(|range| self.recent_moves(range));
             moves.filter(|last| last.reason == Reason::Load).filter_map(|last| last.from).collect()
         };
         account.capacity.is_some() && self.relieved.get_or_init(find).contains(&account.id())
     }
 
-    pub fn recent_move(&self, range: &'a Range) -> Option<&'a Move> {
-        let last = range.movement.as_ref().or(range.last_move.as_ref());
-        last.filter(|last| last.since > self.recent_after && !last.turned_back)
+    /// Oldest first.
+    pub fn recent_moves(&self, range: &'a Range) -> impl Iterator<Item = &'a Move> {
+        let all = range.past_moves.iter().chain(&range.movement);
+        all.filter(|it| it.since > self.recent_after && !it.turned_back)
     }
 }

@@ -8,6 +8,7 @@ mod founding;
 mod impossible;
 mod load;
 mod needed_disks;
+mod precedents;
 mod random;
 mod stories;
 mod system_range;

@@ -17,11 +17,22 @@ const LABEL: &str = "MEMBER";
 impl Halves {
     /// The disks that were set aside in the data folder of which these are the current halves.
     pub fn earlier_disks(&self) -> io::Result<Vec<PathBuf>> {
-        let shelf = self.store.ancestors().nth(2).expect("it lies in a data folder").join("set-aside");
+        let shelf = self.data_folder().join("set-aside");
         if !shelf.try_exists()? {
             return Ok(vec![]);
         }
         Ok(numbers_in(&shelf)?.iter().map(|number| shelf.join(number.to_string())).collect())
+    }
+
+    /// Has no power cut bring back a segment of the journal, or an earlier disk that was deleted.
+    pub fn sync_other_folders(&self) -> io::Result<()> {
+        let shelf = self.data_folder().join("set-aside");
+        tessera_durable::sync_folder(&self.journal)?;
+        tessera_durable::sync_folder(if shelf.try_exists()? { &shelf } else { self.data_folder() })
+    }
+
+    fn data_folder(&self) -> &Path {
+        self.parent.parent().expect("it lies in a data folder")
     }
 }
 

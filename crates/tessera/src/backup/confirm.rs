@@ -6,17 +6,16 @@ use std::time::Duration;
 use anyhow::Result;
 use tessera_api::pb;
 use tessera_map::Destination;
-use tessera_model::Timestamp;
+use tessera_model::{Epoch, Timestamp};
 use tonic::{Code, Status};
 
 use super::restorable::wait_until_restorable;
-use crate::cluster::{Cluster, ask};
+use crate::cluster::{Cluster, ask, require_epoch};
 use crate::exit::Exit;
 use crate::output::note;
 
 /// For one node. It doubles whenever none has answered, since a large archive takes long.
 const PATIENCE: Duration = Duration::from_secs(30);
-const MAP_WAIT_MS: u32 = 2000;
 
 /// The time of a cut that has all that was answered so far, and that was found in the archive.
 pub async fn wait_until_confirmed(cluster: &mut Cluster, new_base: bool) -> Result<Timestamp> {
@@ -73,10 +72,7 @@ pub async fn confirm(
         nodes.iter().filter_map(|(node, report)| Some((cluster.map.member(*node)?, report)))
     {
         let answer = ask(&member.profile.client_address, patience, async |admin| {
-            let news = pb::StatusRequest { known_epoch: newest - 1, wait_ms: MAP_WAIT_MS };
-            if report.epoch < newest && admin.status(news).await?.get_ref().epoch < newest {
-                return Err(Status::unavailable(format!("{} lacks the newest map", member.profile.name)));
-            }
+            require_epoch(admin, report.epoch, Epoch(newest)).await?;
             admin.confirm_cut(request.clone()).await
         });
         let answer = answer.await;

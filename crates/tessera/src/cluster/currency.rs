@@ -41,7 +41,7 @@ impl Cluster {
     pub fn doubt(&self) -> Option<String> {
         let epoch = self.map.epoch();
         (!self.is_current)
-            .then(|| format!("too few nodes answer to tell whether epoch {epoch} is the newest"))
+            .then(|| format!("the nodes that answer are too few to tell whether epoch {epoch} is the newest"))
     }
 
     /// For a reason that the map gives.

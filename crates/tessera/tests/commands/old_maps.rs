@@ -67,7 +67,7 @@ fn no_import_is_made_with_a_map_that_may_be_old() {
     others.iter().chain(&holders[2..]).for_each(|name| kill(&dev, name));
     let archive = dev.folder().join("archive");
     dev.run(&format!("import --from-cluster {} --to file://{}", dev.address(), archive.display()))
-        .fails(3, "too few nodes answer");
+        .fails(3, "too few to tell");
     assert!(!archive.exists());
 }
 
@@ -82,9 +82,9 @@ fn no_command_judges_by_an_old_map() {
     dev.run("settings --moves-per-node 7").succeeds();
 
     for line in ["range merge", "range resume", "explain --range", "check --range"] {
-        through(&dev, "n1", &format!("{line} {middle}")).fails(3, "too few nodes answer");
+        through(&dev, "n1", &format!("{line} {middle}")).fails(3, "too few to tell");
     }
-    through(&dev, "n1", "cert revoked").fails(0, "warning: too few nodes answer");
+    through(&dev, "n1", "cert revoked").fails(0, "warning: the nodes that answer are too few");
 
     dev.via = "n1";
     assert_eq!(dev.json("status")["epoch"], 1);

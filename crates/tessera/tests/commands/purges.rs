@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tessera_api::pb::{self, admin_client::AdminClient};
 
 use crate::backups::place::files_under;
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, eventually, preload};
 
 const PURGE: &str = "purge --prefix user/7/ --timeout 100s";
 /// Short and long keys are kept in different tables.
@@ -128,4 +128,40 @@ async fn a_node_whose_purge_meets_a_bad_block_repairs_its_store_unasked() {
     dev.wait_for_log("n2", "the damaged files are kept in");
     eventually("the replicas agree", || (dev.run("check").code == Some(0)).then_some(()));
     assert_eq!(dev.run("get user/7/name").succeeds(), marker);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_former_holder_that_has_not_heard_of_its_move_is_named() {
+    let mut dev = Dev::start("--nodes 4 --ranges 1");
+    let (marker, range) = (write(&dev), &dev.ranges()[0]);
+    let (holders, others) = dev.placement(range);
+    dev.run(PURGE).succeeds();
+    let mut lonely = crate::old_maps::cut_off(&dev, &holders[1]);
+    dev.run(&format!("range move {} --from {} --to {}", range["id"], holders[1], others[0])).succeeds();
+    delete(&dev);
+    let ended = dev.run("purge --prefix user/7/ --timeout 10s");
+    assert!(ended.stdout.contains(&format!("{}: the node lacks the newest map", holders[1])), "{ended:?}");
+    ended.fails(10, "not complete");
+
+    lonely.stop();
+    dev.revive(&holders[1]);
+    eventually("the purge is complete", || (dev.run(PURGE).code == Some(0)).then_some(()));
+    assert_only_live_rows_are_left(&dev, &marker);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn every_folder_that_loses_files_is_synced() {
+    let folder = TempDir::new().unwrap();
+    let (library, log) = (preload("note_syncs", folder.path()), format!("{}/log", folder.path().display()));
+    let dev = Dev::start_with("--nodes 3 --ranges 1", &[("LD_PRELOAD", &library), ("SYNCS", &log)]);
+    write(&dev);
+    delete(&dev);
+    fs::remove_file(&log).unwrap();
+    dev.run(PURGE).succeeds();
+    let (calls, data) = (fs::read_to_string(&log).unwrap(), dev.text("n2", "data_dir"));
+    for name in ["journal", "store", "store/rows-v2", "store/staged", "store/changelog", "store/backlog"] {
+        assert!(calls.contains(&format!("fsync {data}/current/{name} ")), "{name} was not synced");
+    }
 }

@@ -334,7 +334,7 @@ fn a_straggler_that_cannot_keep_up_says_so_and_refuses_nothing() {
 fn a_straggler_that_cannot_keep_up_is_replaced_by_the_autopilot() {
     let (mut cluster, mut writer) = with_a_straggler(Autopilot { repair: true, ..Autopilot::OFF });
     writer.write_until(&mut cluster, |cluster| !replicas(cluster).contains(&3) && is_at_rest(cluster));
-    assert_eq!(cluster.map().range(RangeId(1)).unwrap().last_move.as_ref().unwrap().reason, Reason::Lagging);
+    assert_eq!(cluster.map().range(RangeId(1)).unwrap().past_moves.latest().unwrap().reason, Reason::Lagging);
     cluster.delay(3, Duration::ZERO);
     writer.finish(cluster);
 }

@@ -55,6 +55,18 @@ fn a_node_goes_on_serving_as_the_learner_of_a_range_that_waits_for_an_operator()
     cluster.begin_move(OPERATOR, 1, 1, 4);
     assert!(serves(&mut cluster, 4) && !cluster.report(4).behind && !cluster.report(4).refilling);
     assert_eq!(replica(&cluster, 4).unwrap().condition, tessera_protocol::report::Condition::Unvouched);
-    assert!(!cluster.report(2).serving);
+    assert!(!cluster.report(2).serving && !cluster.report(2).available);
+    cluster.finish();
+}
+
+#[test]
+fn a_restarted_node_is_available_though_one_of_its_ranges_has_no_majority() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[1, 4, 5]]);
+    cluster.commit(1, &["k0"]);
+    [1, 4, 5].into_iter().for_each(|machine| cluster.crash(machine));
+    cluster.start(1);
+    assert!(!cluster.report(1).available);
+    cluster.run_until(|cluster| cluster.report(1).available);
+    assert!(!cluster.report(1).serving && !cluster.report(1).behind && !cluster.report(1).refilling);
     cluster.finish();
 }

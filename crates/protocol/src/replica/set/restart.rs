@@ -1,5 +1,6 @@
 //! What is learned of a node's disk holds for all its replicas: doubts, an operator's word, and halts (R14).
 
+use tessera_map::Range;
 use tessera_model::{NodeId, RangeId};
 
 use super::Replicas;
@@ -52,9 +53,11 @@ impl Replicas {
     }
 
     /// A learner waits for as long as its range has no quorum, which says nothing about its own node.
-    pub fn all_voters_vouched(&self, me: NodeId) -> bool {
+    pub fn all_voters_vouched(&self, me: NodeId, counts: impl Fn(&Range) -> bool) -> bool {
         let votes = |replica: &Replica| replica.group.range.generations().any(|open| open.has_voter(me));
-        self.all.values().all(|replica| has_started(replica) || !votes(replica))
+        self.all
+            .values()
+            .all(|replica| has_started(replica) || !votes(replica) || !counts(&replica.group.range))
     }
 
     /// This incarnation of the node, and those after it, ran on a disk that was rolled back. `among` is given each

@@ -4,24 +4,27 @@
 
 use tessera_api::{name_of, pb};
 use tessera_map::{Map, Range};
-
-use crate::cluster::Reports;
+use tessera_model::NodeId;
 
 /// The protocol stops waiting for a peer within milliseconds, which a busy one often takes.
 const QUIET_MIN_MS: u64 = 1000;
 
 /// Whether some replica that has reported hears from a majority of the range.
-pub fn is_heard(map: &Map, range: &Range, reports: &Reports) -> bool {
+pub fn is_heard<'a>(
+    map: &Map,
+    range: &Range,
+    report_of: impl Fn(NodeId) -> Option<&'a pb::ReportResponse>,
+) -> bool {
     let hears_majority = |report: &pb::ReportResponse| {
         let quiet = || report.quiet.iter().filter(|peer| peer.quiet_ms >= QUIET_MIN_MS);
         let answers = |node| match map.is_present(node) {
             true => !quiet().any(|peer| peer.name == name_of(map, node)),
-            false => reports.contains_key(&node),
+            false => report_of(node).is_some(),
         };
         range.generations().all(|open| open.quorum(answers))
     };
     // A stalled node reads no packet, and holds no peer's silence against it meanwhile.
-    let holders = range.holders().into_iter().filter_map(|node| reports.get(&node));
+    let holders = range.holders().into_iter().filter_map(&report_of);
     holders.filter(|report| !report.stalled && !report.candidate).any(hears_majority)
 }
 
@@ -29,7 +32,7 @@ pub fn is_heard(map: &Map, range: &Range, reports: &Reports) -> bool {
 mod tests {
     use tessera_map::placement::founding_layout;
     use tessera_map::{Candidate, Profile, Settings};
-    use tessera_model::{ClusterId, NodeId};
+    use tessera_model::ClusterId;
 
     use super::*;
 
@@ -55,7 +58,8 @@ mod tests {
                 pb::ReportResponse { quiet: quiet.iter().map(peer).collect(), ..Default::default() },
             )
         });
-        is_heard(&map, map.system_range(), &reports.collect())
+        let reports = std::collections::BTreeMap::from_iter(reports);
+        is_heard(&map, map.system_range(), |node| reports.get(&node))
     }
 
     #[test]

@@ -60,9 +60,22 @@ impl AnswerKind {
 pub struct Traffic {
     answers: [AtomicU64; AnswerKind::COUNT],
     latencies: Histogram,
+    writes: AtomicU64,
 }
 
 impl Traffic {
+    /// The name of [`Self::writes`] among a report's counters.
+    pub const WRITES: &str = "writes_submitted";
+
+    pub(crate) fn add_writes(&self, requests: usize) {
+        self.writes.fetch_add(requests as u64, Relaxed);
+    }
+
+    /// The clients' transactions that may have written, whether or not they were answered.
+    pub fn writes(&self) -> u64 {
+        self.writes.load(Relaxed)
+    }
+
     pub(crate) fn answered(&self, reply: &Reply, waited: Duration) {
         let kind = AnswerKind::of(reply);
         self.answers[kind as usize].fetch_add(1, Relaxed);

@@ -202,7 +202,7 @@ impl Cluster {
     }
 
     /// All at which a node may answer.
-    fn addresses(&self) -> BTreeSet<String> {
+    pub fn addresses(&self) -> BTreeSet<String> {
         let members = self.present().chain(self.rejoinable());
         members.map(|member| member.profile.client_address.to_string()).chain(self.seeds.clone()).collect()
     }

@@ -1,7 +1,6 @@
 //! `tessera export`: every row at one moment, from an archive.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Seek, Write};
+mod output;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -9,12 +8,9 @@ use bytes::Bytes;
 use tessera_archive::despite_deletions;
 use tessera_model::{Key, Row, Span, Timestamp, Version};
 
+use self::output::Output;
 use crate::backup::{Source, newest, time, to_stdout};
 use crate::output::{count, note, roughly, unescape};
-
-/// It is written only with the next row, or after the last. So what a failed or killed export leaves ends within a
-/// line, and no reader takes it for whole.
-const LINE_END: &str = "\"}\n";
 
 /// Print every row as it was at one moment, from an archive
 ///
@@ -46,47 +42,22 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
         let at = at.map_or_else(|| newest(archive), Ok)?;
         note(format_args!("exporting at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
         let cut = despite_deletions(|| archive.cut_of_values(&span, at))?;
-        let write = |stdout: &mut BufWriter<File>| -> Result<()> {
-            let mut line = String::new();
+        to_stdout(|stdout| {
+            let (mut output, mut line) = (Output::new(stdout.get_ref())?, String::new());
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));
             for row in cut {
                 let (cell, row) = row?;
                 line.clear();
-                line.extend((counts.rows() > 0).then_some(LINE_END));
                 spell(&mut line, cell.key(), &row);
-                // A longer piece would bypass the buffer.
-                line.as_bytes()
-                    .chunks(stdout.capacity() / 2)
-                    .try_for_each(|piece| stdout.write_all(piece))?;
+                output.push(&line)?;
                 counts.add_row();
             }
-            if counts.rows() > 0 {
-                stdout.write_all(LINE_END.as_bytes())?;
-            }
-            stdout.flush()?;
+            output.finish()?;
             note(format_args!("exported {}", count(counts.rows(), "row")));
             Ok(())
-        };
-        to_stdout(|stdout| {
-            write(stdout).inspect_err(|error| {
-                if error.is::<io::Error>() {
-                    _ = end_within_a_line(stdout);
-                }
-            })
         })
     });
     work.await
-}
-
-/// A disk that fills up takes part of a write, which may happen to end with a line. The rest is still in the buffer.
-fn end_within_a_line(stdout: &mut BufWriter<File>) -> io::Result<()> {
-    let Some(b'{' | b'\n') = stdout.buffer().first() else { return Ok(()) };
-    let end = stdout.get_mut().stream_position()?;
-    // A file that is appended to has the position 0 until a write has succeeded.
-    if end != stdout.get_ref().metadata()?.len() {
-        return Ok(());
-    }
-    stdout.get_ref().set_len(end.saturating_sub(LINE_END.len() as u64))
 }
 
 fn span_of(prefix: &[u8], after: Option<Bytes>) -> Span {

@@ -157,3 +157,14 @@ fn an_archive_wants_no_pruned_time_that_its_bases_do_without() {
     archive.put_note(NoteKind::Pruned, 50, &[]).unwrap();
     assert_eq!(archive.wants_from(Timestamp(10)).unwrap(), [all(30..35), all(60..u64::MAX)]);
 }
+
+/// Nothing in the archive tells this from a member that will bring the writes.
+#[test]
+#[should_panic = "the feed still waits"]
+fn a_feed_stops_at_writes_that_are_lost_though_a_member_is_down() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    go_on(&archive);
+    owe(&archive, 1, 510, (1, 2));
+    assert!(given(&mut follower(&archive, 20, 0)).is_err(), "the feed still waits");
+}

@@ -1,8 +1,9 @@
 //! The rows of a running cluster, read by the scans that every build has answered.
 //!
 //! Each page is a transaction of its own, so the pages make one state only if nothing is written. To be sure of that,
-//! all rows are read twice. Any write changes a version.
+//! all rows are read twice. Both passes may miss a row that comes and goes, so the nodes must have been sent no write either.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tessera_api::{decode_map, pb};
 use tessera_archive::Import;
 use tessera_client::{Client, Entry, Options, Pages, Range, Scan};
 use tessera_model::{ClusterId, Version};
-use tessera_node::ArchivedSettings;
+use tessera_node::{ArchivedSettings, Traffic};
 use tokio::runtime::Handle;
 
 use crate::backup::Counts;
@@ -20,7 +21,7 @@ use crate::certificate;
 use crate::cluster::{Cluster, PATIENCE, ask_each};
 use crate::data::failure;
 use crate::exit::Exit;
-use crate::output::{escape, note};
+use crate::output::{escape, note, some_of};
 
 const RANGES_AT_ONCE: usize = 8;
 const PAGE_ROWS: u32 = 4000;
@@ -42,6 +43,8 @@ pub fn read(
         Exit::Refused.because(format!("{sign}; stop all writers, and run this again. Nothing was written"))
     };
 
+    let count_writes = || source.as_ref().map(|it| Handle::current().block_on(count_writes(it))).unwrap_or_default();
+    let before = count_writes();
     let first = scan(&client, &routing.ranges, &hasher, |Entry { key, value, version }| {
         let version =
             version[..].try_into().ok().map(Version::from_bytes).context("a row's version is malformed")?;
@@ -56,11 +59,31 @@ pub fn read(
         let start = escape(&routing.ranges[index].start);
         return Err(unquiet(format!("the range from \"{start}\" changed while it was read")));
     }
+    let mut after = count_writes();
+    after.retain(|start, _| before.contains_key(start));
+    if let Some(((name, _), _)) = after.iter().find(|(start, writes)| before[start] != **writes) {
+        return Err(unquiet(format!("{name} was sent a write while the rows were read")));
+    }
     if let Some(mut source) = source {
+        let names = source.present().map(|member| &member.profile.name);
+        let unwatched = some_of(names.filter(|&name| after.keys().all(|(other, _)| other != name)));
+        if !unwatched.is_empty() {
+            note(format_args!(
+                "warning: {unwatched} cannot tell whether they were sent writes, so a row that moved between keys may be missing"
+            ));
+        }
         Handle::current().block_on(source.make_current())?;
         ArchivedSettings::add_to(import, &source.map);
     }
     Ok(())
+}
+
+/// By the name and the start of each node that answers, and whose release counts them.
+async fn count_writes(cluster: &Cluster) -> BTreeMap<(String, Option<u32>), u64> {
+    let request = pb::ReportRequest { brief: true };
+    let reports = ask_each(cluster.addresses(), PATIENCE, async |admin| admin.report(request).await).await;
+    let count = |it: pb::ReportResponse| Some(((it.name, it.life), *it.counters.get(Traffic::WRITES)?));
+    reports.into_iter().flatten().filter_map(count).collect()
 }
 
 /// The map says who is shut out. `None` if it is of a build from before format 7, which could revoke no client.

@@ -1,6 +1,8 @@
 //! `import`, `export` and `backup verify`.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -255,4 +257,43 @@ fn the_same_rows_with_other_revocations_do_not_land_on_an_earlier_import() {
     import(7, "nobody is revoked").unwrap();
     import(8, "nobody is revoked").unwrap();
     assert!(matches!(import(2, "mallory is revoked"), Err(tessera_archive::Error::Foreign { .. })));
+}
+
+/// Its lines have an odd length below 128, so one of so many pages ends with a line.
+#[test]
+fn an_export_that_is_killed_while_its_pipe_is_full_is_refused() {
+    let (place, copy) = (Place::new(), Place::new());
+    let lines = Vec::from_iter((0..10_000).map(|number| line(format!("{number:030}"), "", 5)));
+    place.import(&lines.join("\n")).succeeds();
+    for pages in 1..=128 {
+        let mut export = std::process::Command::new(env!("CARGO_BIN_EXE_tessera"));
+        export.args(["export", "--from", &format!("file://{}/archive", place.0.path().display())]);
+        let mut export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let (mut pipe, mut passed) = (export.stdout.take().unwrap(), vec![0; pages * 4096]);
+        pipe.read_exact(&mut passed).unwrap();
+        eventually("the pipe fills again", || (rustix::io::ioctl_fionread(&pipe).unwrap() > 0).then_some(()));
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        export.kill().unwrap();
+        export.wait().unwrap();
+        pipe.read_to_end(&mut passed).unwrap();
+        copy.import(str::from_utf8(&passed).unwrap()).fails(2, "cut short");
+    }
+}
+
+/// Neither pass can see a row that one transaction puts and deletes.
+#[test]
+fn a_writer_that_leaves_no_row_stops_an_import() {
+    let (runtime, dev) = (Runtime::new().unwrap(), Dev::start("--nodes 3 --ranges 12"));
+    let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
+    runtime.spawn(async move {
+        loop {
+            _ = client.transact(Transaction::new().put("payout", "5").delete("payout")).await;
+        }
+    });
+    let refused = eventually("a write falls within an import", || {
+        let folder = TempDir::new().unwrap();
+        let import = format!("import --from-cluster {} --to file://{}", dev.address(), folder.path().display());
+        Some(tessera(&import)).filter(|ended| ended.code != Some(0))
+    });
+    refused.fails(4, "was sent a write");
 }

@@ -233,3 +233,34 @@ fn copies_within_one_long_tick_leave_no_gap() {
         assert!(cluster.archived_until() > Some(now + TICK * 60));
     }
 }
+
+/// While 1 takes its copy and 2 is down, only 3 executes. Its own copy then brings the attempt that was stuck.
+#[test]
+#[should_panic = "the archive has a gap"]
+fn overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
+    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.start_backup(OPERATOR, TICK);
+    withhold_parts(&mut cluster);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    let write = |cluster: &mut Script| {
+        for _ in 0..160 {
+            add(cluster, 7, &[("k0", 1000)]);
+            cluster.run_for(ms(50));
+        }
+    };
+    write(&mut cluster);
+    cluster.kill(1);
+    write(&mut cluster);
+    cluster.kill(2);
+    for machine in [1, 2] {
+        cluster.start(machine);
+        write(&mut cluster);
+    }
+    cluster.kill(3);
+    cluster.lift_all();
+    write(&mut cluster);
+    cluster.start(3);
+    write(&mut cluster);
+    reach_a_cut(&mut cluster);
+    assert_eq!(cluster.archive_gaps(), [], "the archive has a gap");
+}

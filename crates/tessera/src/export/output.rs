@@ -40,7 +40,11 @@ impl<'a> Output<'a> {
         let piece_bytes = if self.kind == Kind::Pipe { PIPE_PIECE_BYTES } else { FILE_PIECE_BYTES };
         let mut rest = &self.buffer[..];
         while rest.len() > piece_bytes {
-            let bytes = if is_at_a_line_end(&rest[piece_bytes..]) { piece_bytes - LINE_END.len() } else { piece_bytes };
+            let bytes = if is_at_a_line_end(&rest[piece_bytes..]) {
+                piece_bytes - LINE_END.len()
+            } else {
+                piece_bytes
+            };
             self.write(&rest[..bytes])?;
             rest = &rest[bytes..];
         }

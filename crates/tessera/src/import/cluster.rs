@@ -43,7 +43,8 @@ pub fn read(
         Exit::Refused.because(format!("{sign}; stop all writers, and run this again. Nothing was written"))
     };
 
-    let count_writes = || source.as_ref().map(|it| Handle::current().block_on(count_writes(it))).unwrap_or_default();
+    let count_writes =
+        || source.as_ref().map(|it| Handle::current().block_on(count_writes(it))).unwrap_or_default();
     let before = count_writes();
     let first = scan(&client, &routing.ranges, &hasher, |Entry { key, value, version }| {
         let version =

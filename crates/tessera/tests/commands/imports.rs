@@ -292,7 +292,8 @@ fn a_writer_that_leaves_no_row_stops_an_import() {
     });
     let refused = eventually("a write falls within an import", || {
         let folder = TempDir::new().unwrap();
-        let import = format!("import --from-cluster {} --to file://{}", dev.address(), folder.path().display());
+        let import =
+            format!("import --from-cluster {} --to file://{}", dev.address(), folder.path().display());
         Some(tessera(&import)).filter(|ended| ended.code != Some(0))
     });
     refused.fails(4, "was sent a write");

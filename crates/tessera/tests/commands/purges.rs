@@ -158,6 +158,7 @@ fn every_folder_that_loses_files_is_synced() {
     let dev = Dev::start_with("--nodes 3 --ranges 1", &[("LD_PRELOAD", &library), ("SYNCS", &log)]);
     write(&dev);
     delete(&dev);
+    dev.run(&format!("backup start --to file://{}/archive", folder.path().display())).succeeds();
     fs::remove_file(&log).unwrap();
     dev.run(PURGE).succeeds();
     let (calls, data) = (fs::read_to_string(&log).unwrap(), dev.text("n2", "data_dir"));

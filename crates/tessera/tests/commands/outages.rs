@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, Process, eventually, free_ports, strings};
 
 #[test]
 fn status_names_the_ranges_that_have_no_majority() {
@@ -11,6 +11,20 @@ fn status_names_the_ranges_that_have_no_majority() {
     let has_outage = |text: &String| text.contains("2 WITHOUT A MAJORITY");
     let text = eventually("status shows the outage", || Some(dev.run("status").stdout).filter(has_outage));
     assert!(text.contains("n1 n2 n3  no majority") && text.contains("a majority in ranges 1"), "{text}");
+}
+
+#[test]
+fn status_names_the_ranges_whose_majority_hears_nothing() {
+    let dev = Dev::start("--nodes 3 --ranges 1");
+    let _deaf = ["n2", "n3"].map(|name| {
+        crate::folders::kill(&dev, name);
+        let (node, port, peer) = (dev.node(name), format!("127.0.0.1:{}", free_ports()), dev.text(name, "peer"));
+        let flags = ["--peer-listen", &port, "--peer-advertise", &peer];
+        Process::start(strings(&node["argv"]).into_iter().skip(1).chain(flags))
+    });
+    eventually("both run", || (!dev.run("status").succeeds().contains("silent")).then_some(()));
+    assert_ne!(dev.run("put key 1").code, Some(0));
+    crate::folders::await_status(&dev, "2 WITHOUT A MAJORITY");
 }
 
 /// As the manual says. One drain alone would wait for the other node, which could keep the zones apart.

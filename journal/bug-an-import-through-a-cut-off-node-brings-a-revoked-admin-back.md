@@ -10,4 +10,6 @@
 
 That alone would have refused an operator who reaches one node that opens no tunnel, as no node of release 0.1 does. So the command then has that node compare one key of the system range, and takes its map on the same connection. A node reads no answer under an older map than its sender's, so that map is current too. This way takes an admin's certificate, and shows in the audit log as `check`.
 
+An import is also the way out of a cluster whose system range is lost for good, so `--force` goes on without the proof.
+
 **Test.** `old_maps.rs` among the tests of the commands, and the script of this name.

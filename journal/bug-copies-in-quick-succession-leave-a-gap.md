@@ -20,6 +20,6 @@ Its peers have forgotten that. If they kept the exception unforgotten, a block c
 **Cost.** While an archive is set, a straggler's copy is installed up to three seconds later. It does not wait if the range needs it. A floor that was reached just before a crash may not have been
 compared with another replica. The first step needs version 9.
 
-**What is open.** If the second replica goes down before the first has its copy, only the third executes for a moment. A gap remains if that one then takes a copy with the stuck payment.
+**What is open.** If the second replica goes down before the first has its copy, only the third executes for a moment. A gap remains if that one then takes a copy with the stuck payment. `overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck` shows that, and is expected to fail.
 
 **Test.** `quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck` in the simulator's scripts, with a mutant for each step.

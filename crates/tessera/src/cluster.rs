@@ -126,6 +126,8 @@ pub async fn require_epoch(admin: &mut Admin, reported: u64, wanted: Epoch) -> R
 pub struct Cluster {
     /// The addresses that the operator has named.
     seeds: Vec<String>,
+    /// The name of a member that is not asked for maps.
+    distrusted: Option<String>,
     /// That of a node which has this map. Changes go there, since a node refuses them by its own.
     address: String,
     /// Where the next wait for a newer map is, if that node had none.
@@ -164,6 +166,7 @@ impl Cluster {
                     let short_patience = (SHORT_PATIENCE + 2 * began.elapsed()).min(PATIENCE);
                     return Ok(Self {
                         seeds: addresses.to_vec(),
+                        distrusted: None,
                         address: address.clone(),
                         next_followed: None,
                         map,
@@ -203,7 +206,7 @@ impl Cluster {
 
     /// All at which a node may answer.
     pub fn addresses(&self) -> BTreeSet<String> {
-        let members = self.present().chain(self.rejoinable());
+        let members = self.present().filter(|member| self.distrusted.as_ref() != Some(&member.profile.name));
         members.map(|member| member.profile.client_address.to_string()).chain(self.seeds.clone()).collect()
     }
 

@@ -12,7 +12,7 @@ Exit codes:
   0      done
   1      failed in another way
   2      bad arguments; nothing changed
-  3      no node answered, or the archive cannot be reached; nothing changed
+  3      too few nodes answered, or the archive cannot be reached; nothing changed
   4      refused, for the reason given; nothing changed
   5      unknown whether it took effect
   6      a transaction did not commit, or a move, merge or drain was called off

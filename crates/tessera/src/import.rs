@@ -47,6 +47,9 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "file")]
     #[arg(value_parser = crate::address::listed::<CLIENT_PORT>)]
     from_cluster: Vec<String>,
+    /// Go on though that cluster's system range has no majority. Its latest revocations may then be lost
+    #[arg(long, requires = "from_cluster")]
+    force: bool,
     /// Where there is no archive yet: file:///FOLDER, or s3://BUCKET/PREFIX with the usual AWS_* variables
     #[arg(long, value_name = "URL")]
     to: String,
@@ -64,14 +67,14 @@ struct Line<'a> {
     version: Option<String>,
 }
 
-pub async fn run(Args { file, from_cluster, to, access }: Args, common: &Common) -> Result<()> {
+pub async fn run(Args { file, from_cluster, force, to, access }: Args, common: &Common) -> Result<()> {
     to.parse::<Location>()?;
     let meant = common.cluster;
     let work = Counts::show(move |counts| {
         let mut import = Import::new(access.options());
         match file {
             Some(file) => read(&file, &mut import, counts)?,
-            None => cluster::read(&from_cluster, meant, &mut import, counts)?,
+            None => cluster::read(&from_cluster, meant, force, &mut import, counts)?,
         }
         let on_row = || {
             exit::note_change();

@@ -60,8 +60,13 @@ pub async fn run(Args { prefix, timeout }: Args, common: &Common) -> Result<()> 
         let mut left =
             ask_all(cluster.map.epoch(), cluster.present().map(|member| (member, request.clone()))).await;
         left.extend(compared.iter().flat_map(unproven));
-        cluster.catch_up().await;
-        left.extend(cluster.doubt().map(|doubt| format!("newer members and copies, since {doubt}")));
+        left.extend(
+            cluster
+                .make_current()
+                .await
+                .err()
+                .map(|doubt| format!("newer members and copies, since {doubt}")),
+        );
         match compared.iter().find(|checked| !has_rested(&cluster.map, &checked.range)) {
             None => break left,
             Some(moving) if began.elapsed() < timeout => {

@@ -60,7 +60,7 @@ pub async fn start(url: &str, tick: Option<Duration>, without: &[String], common
 }
 
 pub async fn now(new_base: bool, common: &Common) -> Result<()> {
-    let mut cluster = Cluster::current(&common.addr).await?;
+    let mut cluster = Cluster::newest(&common.addr).await?;
     print_restorable(wait_until_confirmed(&mut cluster, new_base).await?, common);
     Ok(())
 }

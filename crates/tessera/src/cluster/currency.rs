@@ -24,7 +24,12 @@ use crate::output::note;
 impl Cluster {
     /// For a command that changes the map, or whose success rests on it.
     pub async fn current(addresses: &[String]) -> Result<Self> {
-        let mut cluster = Self::open(addresses).await?;
+        Self::current_without(addresses, None).await
+    }
+
+    /// The same, but a node whose key may be stolen gets no chance to forge the map.
+    pub async fn current_without(addresses: &[String], distrusted: Option<String>) -> Result<Self> {
+        let mut cluster = Self { distrusted, ..Self::open(addresses).await? };
         cluster.make_current().await?;
         Ok(cluster)
     }

@@ -30,6 +30,7 @@ const PAGE_ROWS: u32 = 4000;
 pub fn read(
     addresses: &[String],
     cluster: Option<ClusterId>,
+    force: bool,
     import: &mut Import,
     counts: &Counts,
 ) -> Result<()> {
@@ -73,7 +74,12 @@ pub fn read(
                 "warning: {unwatched} cannot tell whether they were sent writes, so a row that moved between keys may be missing"
             ));
         }
-        Handle::current().block_on(source.make_current())?;
+        match Handle::current().block_on(source.make_current()) {
+            Err(doubt) if force => {
+                note(format_args!("warning: give the new cluster a new authority, since {doubt}"))
+            }
+            made => made.context("revocations may be missing, which only --force accepts")?,
+        }
         ArchivedSettings::add_to(import, &source.map);
     }
     Ok(())

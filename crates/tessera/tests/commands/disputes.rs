@@ -65,6 +65,8 @@ fn two_replicas_that_differ_halt_until_an_operator_keeps_one() {
     eventually("the range halts", || {
         dev.run("range resume 1").stderr.contains("--keep must name").then_some(())
     });
+    let nodes = dev.json("status --probe")["nodes"].take();
+    assert!(nodes.as_array().unwrap().iter().all(|node| node["health"] != "behind"), "{nodes}");
     eventually("n2 takes the word", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
     alarm(&dev, "n1 had a wrong row in range 1, and has been repaired");
     assert_eq!(dev.run("get alice").succeeds(), "99");

@@ -66,9 +66,10 @@ fn no_import_is_made_with_a_map_that_may_be_old() {
     dev.via = holders[0].clone().leak();
     others.iter().chain(&holders[2..]).for_each(|name| kill(&dev, name));
     let archive = dev.folder().join("archive");
-    dev.run(&format!("import --from-cluster {} --to file://{}", dev.address(), archive.display()))
-        .fails(3, "too few to tell");
+    let import = format!("import --from-cluster {} --to file://{}", dev.address(), archive.display());
+    dev.run(&import).fails(3, "too few to tell");
     assert!(!archive.exists());
+    assert_eq!(dev.run(&format!("{import} --force")).succeeds(), "Imported 1 row.");
 }
 
 #[test]

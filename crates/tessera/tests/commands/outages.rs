@@ -18,7 +18,8 @@ fn status_names_the_ranges_whose_majority_hears_nothing() {
     let dev = Dev::start("--nodes 3 --ranges 1");
     let _deaf = ["n2", "n3"].map(|name| {
         crate::folders::kill(&dev, name);
-        let (node, port, peer) = (dev.node(name), format!("127.0.0.1:{}", free_ports()), dev.text(name, "peer"));
+        let (node, port, peer) =
+            (dev.node(name), format!("127.0.0.1:{}", free_ports()), dev.text(name, "peer"));
         let flags = ["--peer-listen", &port, "--peer-advertise", &peer];
         Process::start(strings(&node["argv"]).into_iter().skip(1).chain(flags))
     });

@@ -48,7 +48,7 @@ pub fn free_ports() -> u16 {
         CLAIMS.lock().unwrap().push(claim);
         (first..first + 31).all(|port| TcpStream::connect(("127.0.0.1", port)).is_err())
     };
-    (20_000..32_000).step_by(32).find(claim).expect("there are free ports")
+    (20_000..32_000).chain(12_000..20_000).step_by(32).find(claim).expect("there are free ports")
 }
 
 /// Compiles one of the C files here into the folder, and returns the value for `LD_PRELOAD`.

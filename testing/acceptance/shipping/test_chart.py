@@ -98,7 +98,9 @@ def test_the_job_has_what_a_restore_needs() -> None:
     }
     texts = {key: json.dumps(value, separators=(",", ":")) for key, (value,) in values.items()}
     flags = [f"--set-json={key}=[{text}]" for key, text in texts.items()]
-    job = run("helm", "template", CHART, f"--values={CHART}/example.yaml", "-s", "templates/init.yaml", *flags)
+    job = run(
+        "helm", "template", CHART, f"--values={CHART}/example.yaml", "-s", "templates/init.yaml", *flags
+    )
     assert all(text in job for text in [*texts.values(), "mountPath: /var/tmp"])
 
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{Span, Spans, Timestamp, Version};
 
 use crate::deletions::Deletions;
+use crate::disorder::Disorder;
 
 /// What a copy of the span must leave as its receiver has it.
 #[derive(Clone, Debug)]
@@ -15,9 +16,21 @@ pub struct Spared {
     pub own: OwnRows,
     /// The source's.
     pub deletions: Deletions,
+    /// The receiver's.
+    pub disorder: Disorder,
 }
 
 impl Spared {
+    /// Whether the source's row of this version may have to give way. Only then need the receiver's be read.
+    pub fn may_override(&self, key: &[u8], theirs: Version) -> bool {
+        self.own.include(key, theirs) || self.own.cover(key) && !self.disorder.includes(key, theirs.at)
+    }
+
+    /// Whether what the receiver has stays in the place of the source's row.
+    pub fn overrides(&self, key: &[u8], theirs: Version, ours: Option<Version>) -> bool {
+        self.own.include(key, theirs) || ours == Some(theirs) && self.may_override(key, theirs)
+    }
+
     /// Whether this row of the receiver stays although the copy lacks it: the receiver has applied any deletion that it has had.
     pub fn keeps_missing(&self, key: &[u8], version: Version) -> bool {
         let at = version.at.max(self.deletions.latest(key));
@@ -37,6 +50,10 @@ pub struct OwnRows(Vec<(Span, Timestamp)>);
 impl OwnRows {
     pub fn include(&self, key: &[u8], version: Version) -> bool {
         self.0.iter().any(|(span, before)| version.at < *before && span.contains(key))
+    }
+
+    fn cover(&self, key: &[u8]) -> bool {
+        self.0.iter().any(|(span, _)| span.contains(key))
     }
 
     pub(crate) fn is_empty(&self) -> bool {

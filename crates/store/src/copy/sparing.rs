@@ -86,11 +86,17 @@ fn find_kept(
 fn add_either(rows: &Rows, draft: &mut Draft, theirs: StoredRow, spared: &Spared) -> Result<(), Error> {
     let (family, key, stored) = theirs;
     let row = family.view_row(stored).ok().filter(|_| family != Family::Outcomes);
-    if !row.is_some_and(|row| spared.own.include(key, row.version) && row_checksum::holds(key, stored)) {
+    let Some(row) =
+        row.filter(|row| spared.may_override(key, row.version) && row_checksum::holds(key, stored))
+    else {
+        return draft.add_row(&rows.tables, theirs);
+    };
+    let loaded = rows.steadily(|| read::load(rows, &[(ReadId(0), Cell::Value(Key::new(key)))]))?;
+    let ours = loaded.first().and_then(|(_, ours)| ours.as_ref());
+    if !spared.overrides(key, row.version, ours.map(|ours| ours.version)) {
         return draft.add_row(&rows.tables, theirs);
     }
-    let loaded = rows.steadily(|| read::load(rows, &[(ReadId(0), Cell::Value(Key::new(key)))]))?;
-    let [(_, Some(ours))] = &loaded[..] else { return Ok(()) };
+    let Some(ours) = ours else { return Ok(()) };
     let mut stored = Vec::new();
     family.append_row(KeySum::of(key), RowView { value: &ours.value, version: ours.version }, &mut stored);
     draft.add_row(&rows.tables, (family, key, &stored))

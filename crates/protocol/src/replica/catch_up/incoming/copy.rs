@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tessera_model::{CopyHash, CopyId, Instant, Key, NodeId, Row, Span, Timestamp};
 
 use crate::context::{Context, Permit};
-use crate::disk::{BulkWork, Deletions, OwnRows, Spared};
+use crate::disk::{BulkWork, Deletions, Disorder, OwnRows, Spared};
 use crate::format::attempt::Effect;
 use crate::format::message::{CopyRequest, History, ToRange};
 use crate::replica::catch_up::bookmark::Bookmarks;
@@ -64,6 +64,7 @@ impl IncomingCopy {
             span: half.as_ref().unwrap_or(&group.range.span).clone(),
             own: OwnRows::from_iter([(group.range.span.clone(), Timestamp::MAX)]),
             deletions: Deletions::unknown(),
+            disorder: Disorder::unknown(),
         };
         Self {
             id,

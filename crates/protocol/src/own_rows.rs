@@ -2,11 +2,14 @@
 //!
 //! One time would not do for a whole range. The floors of an idle range do not rise, and it may be merged with a busy one.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use tessera_model::{Span, Spans, Timestamp, Version};
+use tessera_model::{Row, Span, Spans, Timestamp, Version};
 
 use crate::deletions::Deletions;
 use crate::disorder::Disorder;
+use crate::preimages::Preimage;
 
 /// What a copy of the span must leave as its receiver has it.
 #[derive(Clone, Debug)]
@@ -18,17 +21,38 @@ pub struct Spared {
     pub deletions: Deletions,
     /// The receiver's.
     pub disorder: Disorder,
+    /// The source's, sorted.
+    pub preimages: Arc<[Preimage]>,
+}
+
+/// What is staged where the source has a row.
+pub enum Kept {
+    Theirs,
+    Ours(Option<Row>),
 }
 
 impl Spared {
     /// Whether the source's row of this version may have to give way. Only then need the receiver's be read.
     pub fn may_override(&self, key: &[u8], theirs: Version) -> bool {
-        self.own.include(key, theirs) || self.own.cover(key) && !self.disorder.includes(key, theirs.at)
+        self.is_complete(key, theirs)
+            || self.own.cover(key) && !Preimage::of_key(&self.preimages, key).is_empty()
     }
 
-    /// Whether what the receiver has stays in the place of the source's row.
-    pub fn overrides(&self, key: &[u8], theirs: Version, ours: Option<Version>) -> bool {
-        self.own.include(key, theirs) || ours == Some(theirs) && self.may_override(key, theirs)
+    pub fn choose(&self, key: &[u8], theirs: Version, ours: Option<Row>) -> Kept {
+        if self.own.include(key, theirs) {
+            return Kept::Ours(ours);
+        }
+        let Some(ours) = ours.filter(|ours| self.is_complete(key, ours.version)) else { return Kept::Theirs };
+        if ours.version == theirs {
+            return Kept::Ours(Some(ours));
+        }
+        Preimage::contradict(Preimage::of_key(&self.preimages, key), &ours, self.deletions.latest(key))
+            .map_or(Kept::Theirs, |row| Kept::Ours(Some(row)))
+    }
+
+    /// Whether a row of the receiver with this version has all writes up to it.
+    fn is_complete(&self, key: &[u8], version: Version) -> bool {
+        self.own.include(key, version) || self.own.cover(key) && !self.disorder.includes(key, version.at)
     }
 
     /// Whether this row of the receiver stays although the copy lacks it: the receiver has applied any deletion that it has had.

@@ -1,7 +1,7 @@
 //! Staging this store's own rows where a copy must leave them as they are (W10).
 
 use tessera_model::{Cell, Key};
-use tessera_protocol::disk::{ReadId, Spared};
+use tessera_protocol::disk::{Kept, ReadId, Spared};
 
 use super::chunk::{self, StoredRow};
 use super::draft::Draft;
@@ -92,11 +92,11 @@ fn add_either(rows: &Rows, draft: &mut Draft, theirs: StoredRow, spared: &Spared
         return draft.add_row(&rows.tables, theirs);
     };
     let loaded = rows.steadily(|| read::load(rows, &[(ReadId(0), Cell::Value(Key::new(key)))]))?;
-    let ours = loaded.first().and_then(|(_, ours)| ours.as_ref());
-    if !spared.overrides(key, row.version, ours.map(|ours| ours.version)) {
-        return draft.add_row(&rows.tables, theirs);
-    }
-    let Some(ours) = ours else { return Ok(()) };
+    let ours = match spared.choose(key, row.version, loaded.into_iter().next().and_then(|(_, ours)| ours)) {
+        Kept::Theirs => return draft.add_row(&rows.tables, theirs),
+        Kept::Ours(None) => return Ok(()),
+        Kept::Ours(Some(ours)) => ours,
+    };
     let mut stored = Vec::new();
     family.append_row(KeySum::of(key), RowView { value: &ours.value, version: ours.version }, &mut stored);
     draft.add_row(&rows.tables, (family, key, &stored))

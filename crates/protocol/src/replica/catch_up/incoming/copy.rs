@@ -65,6 +65,7 @@ impl IncomingCopy {
             own: OwnRows::from_iter([(group.range.span.clone(), Timestamp::MAX)]),
             deletions: Deletions::unknown(),
             disorder: Disorder::unknown(),
+            preimages: [].into(),
         };
         Self {
             id,

@@ -6,6 +6,18 @@
 
 **Cause.** The credit puts the row above the resolved time, so W10 does not spare it. The two sums were never compared, since a restart loses them and the generation retires.
 
-**Fix.** **This is still open,** and no fix was built. A receiver could keep any row that has the same version as the source's, unless a tally had passed another there. That needs a durable note of such passes, since the passed attempt may be known only in memory. Without it, sound replicas would come to differ.
+**First fix, which was half of one.** A receiver keeps any row that has the source's version. That is unsound where one tally has passed another, since two sound replicas then have one version and two sums. So the journal notes each such key ahead of the effect, and all keys after a replay or a copy (`disorder.rs`).
 
-**Test.** The script of this name, which is expected to fail.
+The script then passed. With a kill in place of the clean stop, it made money in two runs of two. A replica seconds a credit before it has journaled the effect, so the killed one came back with the old row, and the copy had a later one.
+
+**Second fix.** A replica remembers the version and a hash of each row that a write replaces, and sends these preimages ahead of a copy (`preimages.rs`). A receiver whose row cannot have been that one keeps its own, and adds the tallies that followed. Either straggler can then expose the source.
+
+Two other ways were weighed and not built. Checks in every part would still miss a replica that dies between its vote and its part. A straggler's testimony (W9) needs the attempt's generation, which has retired.
+
+**Cost.** Each write that reads its key hashes the key and the old value, and keeps 88 bytes until it is forgotten. A straggler's copy begins with up to 1,024 of them. A key whose tallies pass one another adds one small fact to the journal every 100 ms. A straggler that is wrong itself now keeps its row, where a copy used to mend it by chance, so its range halts if the third replica is dead. Throughput was not measured.
+
+The new facts shifted the timing of `a_copy_ends_though_its_receiver_keeps_restarting`, which then needed more than its 30 restarts. A receiver now saves its place more often, and the test is unchanged.
+
+**What is left.** Preimages are kept in memory, since the journal would need one for every write. The bug remains if the source restarts too, or if more than 512 writes were unchecked.
+
+**Tests.** `fresh_writes.rs` in the schedules, with the mutants `W10-fresh-rows`, `W10-passed`, `W10-preimages` and `W10-missed-preimages`. Its expected failure shows what is left. `a_copy_leaves_a_fresh_value_of_the_same_version_unless_tallies_may_have_passed` tests the store. The script of this name passes, and so does its variation `KILL=1`.

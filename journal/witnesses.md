@@ -58,7 +58,7 @@ The cost in throughput, for transfers, reads, scans and moves, has not been meas
 
 | what | test |
 |---|---|
-| [One credit before a stop](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) lets two copies overwrite both right balances. | the script of that name |
+| A source that restarts loses its preimages, so [one unchecked credit](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) can still let two copies overwrite both right balances. | `a_credit_that_only_a_restarted_wrong_replica_has_applied_makes_no_money` |
 | The sums of quiet adds that pass one another have no check, and a slice is made by one replica. A wrong balance that never rests is archived until the hottest keys are compared. A second replica's hash of each slice would close that. | `the_sums_of_a_wrong_balance_that_never_rests_reach_no_slice` |
 | A lost row among keys that were deleted during a straggler's absence is [taken for deleted](bug-a-copy-takes-a-lost-row-for-deleted.md). | `a_copy_leaves_a_lost_row_among_many_that_were_deleted` |
 | A replica that is behind cannot be kept, although it may have the only right row. It lacks confirmed writes, so it would have to take a copy first and outvote its source afterwards. The alarm shows its value, for the operator to write. | `a_replica_that_is_behind_can_be_kept` |

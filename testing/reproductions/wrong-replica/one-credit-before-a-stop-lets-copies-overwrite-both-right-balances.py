@@ -12,9 +12,10 @@ The cause: `OwnRows::include` (crates/protocol/src/disk.rs) spares no row whose 
 tally's sum rests on the old value. n2 stops before the checks of the credit are exchanged, and the records that hold them are
 dropped with their generation (`Replica::follow`, replica/steps/reshape.rs).
 
-CONTROL=1 leaves out the credit.
+CONTROL=1 leaves out the credit. KILL=1 kills n2, which has then seconded the credit but not applied it.
 """
 
+import os
 import time
 
 from small_cluster import CONTROL, FORGETTING, Cluster, need, payment, play, until
@@ -37,7 +38,7 @@ def story():
     time.sleep(2)
     if not CONTROL:
         cluster.commit("n1", payment(PAYEE, PAYER, 1)[0])
-    cluster.stop("n2")
+    (cluster.kill if os.environ.get("KILL") else cluster.stop)("n2")
     bring_back("n3")
     cluster.must("range", "split", "h")
     bring_back("n2")

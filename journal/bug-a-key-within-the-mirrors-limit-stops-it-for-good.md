@@ -14,7 +14,7 @@ encoding.
 
 ## Fix
 
-Keys are unique by their SHA-256, and found through a hash index. A follower converts an older table when it starts. The
+Keys are unique by their SHA-256, and found through a hash index. A table is converted [at its first long key](bug-the-mirror-converts-tables-that-need-no-conversion.md). The
 connection always speaks UTF-8.
 
 ## Cost

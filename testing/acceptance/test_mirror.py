@@ -124,13 +124,35 @@ def test_a_table_with_a_primary_key_is_converted(
     client.put("a", "1")
     (tmp_path / "rows").write_text(archived.export(at := archived.now()))
     run(*MIRROR, "load", tmp_path / "rows", f"--at={at}")
-    database.execute(
-        "DROP INDEX tessera_digests, tessera_keys; ALTER TABLE tessera_versions ADD PRIMARY KEY (key)"
-    )
     database.execute("CREATE PUBLICATION warehouse FOR ALL TABLES")
     client.put(long := b"b" + random.randbytes(4095), "1")
     follow_until_now(database, archived, stack)
     assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [(b"a",), (long,)]
+
+
+def test_neither_a_follower_nor_a_second_load_changes_the_schema(
+    three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archived, rows = Archived(three, stack), tmp_path / "rows"
+    for name, value in stack.enter_context(postgres(archived.spare_port)).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("TESSERA_FEED", archived.addresses)
+    database = stack.enter_context(psycopg.connect(autocommit=True))
+    client.put("a", "1")
+    rows.write_text(archived.export(at := archived.now()))
+    run(*MIRROR, "load", rows, f"--at={at}")
+    database.execute("""
+        CREATE ROLE follower LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO follower;
+        CREATE PUBLICATION warehouse FOR TABLE tessera_versions (key, value);
+        CREATE TABLE customers (account bytea REFERENCES tessera_versions)""")
+    monkeypatch.setenv("PGOPTIONS", "-c lock_timeout=10s")
+    with database.transaction():
+        database.execute("SELECT * FROM tessera_rows")
+        run(*MIRROR, "load", rows, f"--at={at}")
+    monkeypatch.setenv("PGUSER", "follower")
+    client.put("a", "2")
+    follow_until_now(database, archived, stack)
+    assert database.execute("SELECT key, value FROM tessera_rows").fetchall() == [(b"a", b"2")]
 
 
 def test_what_a_failed_export_leaves_is_not_loaded(

@@ -17,21 +17,20 @@ import os
 import re
 import sys
 from base64 import b64decode
+from itertools import groupby
 from pathlib import Path
 
-from psycopg import Connection, connect
+from psycopg import Connection, connect, errors
 
 from tessera import Feed, FeedBatch, NotApplied
 
 SCHEMA = """
 -- A deleted key stays without a value, or another part's older write would bring it back.
-CREATE TABLE IF NOT EXISTS tessera_versions (key bytea NOT NULL, value bytea, version bytea NOT NULL);
--- A B-tree cannot hold Tessera's longest keys.
-CREATE UNIQUE INDEX IF NOT EXISTS tessera_digests ON tessera_versions (sha256(key));
-CREATE INDEX IF NOT EXISTS tessera_keys ON tessera_versions USING hash (key);
--- Without a primary key or such an identity, a published table takes no updates.
-ALTER TABLE tessera_versions DROP CONSTRAINT IF EXISTS tessera_versions_pkey, REPLICA IDENTITY FULL;
-CREATE OR REPLACE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
+CREATE TABLE IF NOT EXISTS tessera_versions (key bytea PRIMARY KEY, value bytea, version bytea NOT NULL);
+-- Replacing the view would lock its readers out for a whole load.
+DO $$ BEGIN IF to_regclass('tessera_rows') IS NULL THEN
+    CREATE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
+END IF; END $$;
 CREATE TABLE IF NOT EXISTS tessera_parts (
     part int PRIMARY KEY,
     parts int NOT NULL,
@@ -40,6 +39,15 @@ CREATE TABLE IF NOT EXISTS tessera_parts (
     transactions bigint NOT NULL DEFAULT 0
 )
 """
+# A B-tree cannot hold Tessera's longest keys. The first such key takes the table's owner, and costs its primary key.
+LONG_KEY_BYTES = 2600
+WIDEN = """
+ALTER TABLE tessera_versions DROP CONSTRAINT tessera_versions_pkey;
+-- Without a primary key or such an identity, a published table takes no updates.
+ALTER TABLE tessera_versions REPLICA IDENTITY FULL;
+CREATE UNIQUE INDEX tessera_digests ON tessera_versions (sha256(key));
+CREATE INDEX tessera_keys ON tessera_versions USING hash (key)
+"""
 ADVANCE = """
 UPDATE tessera_parts SET cursor = %s, resolved = greatest(resolved, %s), transactions = transactions + %s
 WHERE part = %s AND cursor = %s
@@ -47,7 +55,7 @@ WHERE part = %s AND cursor = %s
 # All parts lock keys in the same order, so they cannot deadlock.
 WRITE = """
 INSERT INTO tessera_versions AS kept SELECT * FROM unnest(%b::bytea[], %b::bytea[], %b::bytea[]) ORDER BY 1
-ON CONFLICT (sha256(key)) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
+ON CONFLICT ({}) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
 """
 
 
@@ -62,15 +70,31 @@ def unescape(text: str) -> bytes:
     return re.sub(rb"\\(\\|x([0-9a-fA-F]{2}))?", byte, os.fsencode(text))
 
 
+def is_wide(database: Connection) -> bool:
+    return database.execute("SELECT WHERE to_regclass('tessera_digests') IS NOT NULL").rowcount == 1
+
+
+def widen(database: Connection) -> None:
+    with database.transaction():
+        database.execute("LOCK tessera_parts IN EXCLUSIVE MODE")
+        if not is_wide(database):
+            database.execute(WIDEN)
+
+
 def load(database: Connection, export: Path, at: int, parts: int, allow_empty: bool = False) -> None:
     with database.transaction(), export.open() as lines:
         database.execute(SCHEMA)
         database.execute("DELETE FROM tessera_parts; DELETE FROM tessera_versions")
-        with database.cursor().copy("COPY tessera_versions FROM STDIN") as copy:
-            for row in map(json.loads, lines):
-                copy.write_row(
-                    (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"]))
-                )
+        rows = (
+            (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"]))
+            for row in map(json.loads, lines)
+        )
+        for are_long, run in groupby(rows, lambda row: len(row[0]) > LONG_KEY_BYTES):
+            if are_long:
+                widen(database)
+            with database.cursor().copy("COPY tessera_versions FROM STDIN") as copy:
+                for row in run:
+                    copy.write_row(row)
         if not allow_empty and not database.execute("SELECT 1 FROM tessera_versions LIMIT 1").rowcount:
             sys.exit(f"{export} has no rows, as after a failed export; if it succeeded, give --allow-empty")
         for part in range(parts):
@@ -86,7 +110,8 @@ def apply(database: Connection, part: int, cursor: str, batch: FeedBatch) -> boo
         ).rowcount:
             return False
         if rows:
-            database.execute(WRITE, [list(column) for column in zip(*rows.values(), strict=True)])
+            write = WRITE.format("sha256(key)" if is_wide(database) else "key")
+            database.execute(write, [list(column) for column in zip(*rows.values(), strict=True)])
     return True
 
 
@@ -125,14 +150,14 @@ def main() -> None:
     with connect(autocommit=True, client_encoding="utf8") as database:
         if options.command == "load":
             return load(database, options.export, options.at, options.parts, options.allow_empty)
-        with database.transaction():
-            # Tables that still have a primary key are converted by the first follower.
-            database.execute("LOCK tessera_parts IN EXCLUSIVE MODE")
-            if database.execute("SELECT 1 WHERE to_regclass('tessera_digests') IS NULL").rowcount:
-                database.execute(SCHEMA)
         while True:
+            was_wide = is_wide(database)
             try:
                 follow(database, options.part, options.prefix)
+            except errors.ProgramLimitExceeded:
+                if was_wide:
+                    raise
+                widen(database)
             except NotApplied as error:
                 print("waiting for a server:", error.cause, file=sys.stderr)
 

@@ -20,6 +20,8 @@ pub struct Checklist {
     pub(crate) secondhand_until: Timestamp,
     /// So is the report that follows.
     pub(crate) is_report_secondhand: bool,
+    /// It has every attempt that its sender has applied, from its lower floors to the bounds of its upper ones.
+    is_complete: bool,
 }
 
 /// All of it that cluster version 8 has.
@@ -37,7 +39,7 @@ pub struct NarrowChecklist {
 impl From<NarrowChecklist> for Checklist {
     fn from(narrow: NarrowChecklist) -> Self {
         let (high_bytes, secondhand_until) = Default::default();
-        Self { narrow, high_bytes, secondhand_until, is_report_secondhand: false }
+        Self { narrow, high_bytes, secondhand_until, is_report_secondhand: false, is_complete: false }
     }
 }
 
@@ -61,7 +63,13 @@ impl Checklist {
         };
         let high = Vec::from_iter(checks.iter().flat_map(|(_, check)| check.hashes().map(high)));
         let narrow = NarrowChecklist { from, to, entries: runs.map(encode).collect() };
-        Self { high_bytes: Opaque::new(high.as_flattened()), ..narrow.into() }
+        Self { high_bytes: Opaque::new(high.as_flattened()), is_complete: true, ..narrow.into() }
+    }
+
+    /// It says nothing of the attempts that it lacks.
+    pub(crate) fn partial(forgotten: &Floors, checks: &[(ShareId, Check)]) -> Option<Self> {
+        let list = || Self::new(forgotten.clone(), forgotten.clone(), checks);
+        (!checks.is_empty()).then(|| Self { is_complete: false, ..list() })
     }
 
     pub(crate) fn lower_floors(&self) -> &Floors {
@@ -72,7 +80,12 @@ impl Checklist {
         &self.narrow.to
     }
 
-    /// The exceptions to the sender's floors that it has not applied, in order.
+    /// Whether the sender has certainly not applied these, which must be [missing from it](Self::stuck).
+    pub(crate) fn proves_unapplied(&self, missing: &[ShareId]) -> bool {
+        self.is_complete && !missing.iter().any(|&id| self.narrow.from.covers(id))
+    }
+
+    /// The exceptions to the sender's floors that it has no check of, in order.
     pub(crate) fn stuck(&self) -> Vec<ShareId> {
         let checks = if self.narrow.to.has_exceptions() { self.checks() } else { vec![] };
         let exceptions = self.narrow.to.iter().flat_map(|&(generation, ref floor)| {

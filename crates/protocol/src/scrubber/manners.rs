@@ -33,7 +33,7 @@ impl Manners {
         }
         let is_ripe = |since: Instant| context.now() - since >= context.timing.queue_wait();
         let insists = self.unjudged.iter().any(|(page, since)| page.overlaps(span) && is_ripe(*since));
-        Manner { is_from_the_end: context.random.bool(), insists, doublings: 0 }
+        Manner { is_from_the_end: context.random.bool(), insists, ..Manner::default() }
     }
 
     /// The same for a page that somebody waits for.

@@ -7,6 +7,8 @@
 use std::iter;
 use std::time::Duration;
 
+use tessera_model::Failure;
+
 use crate::Body;
 use crate::clock::Clock;
 use crate::format::body::{Claim, Intent};
@@ -16,9 +18,22 @@ const ID_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
 
 /// The request itself, or if its id is too far ahead, one that only recalls the id's outcome.
 pub(super) fn restrain(clock: &Clock, request: Body) -> Body {
-    let Some(claim) = request.claim().filter(|claim| claim.uuid.time() > clock.latest() + ID_LEAD_MAX) else {
+    let Some(claim) = request.claim().filter(|claim| is_ahead(clock, claim)) else {
         return request;
     };
     let digest = if let Intent::Run(digest) = claim.intent { Some(digest) } else { None };
     Body::build(Some(Claim { intent: Intent::Recall(digest), ..claim }), iter::empty())
+}
+
+/// Why a request that was only recalled has no outcome. A machine that has just resumed may since have learned the time.
+pub(super) fn refusal(clock: &Clock, request: &Body) -> Failure {
+    if request.claim().is_some_and(|claim| is_ahead(clock, &claim)) {
+        Failure::IdAhead
+    } else {
+        Failure::Aborted
+    }
+}
+
+fn is_ahead(clock: &Clock, claim: &Claim) -> bool {
+    claim.uuid.time() > clock.latest() + ID_LEAD_MAX
 }

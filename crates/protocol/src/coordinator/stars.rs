@@ -139,7 +139,7 @@ impl Coordinator {
                 let version = Some(Version { at, attempt: attempt.id }.of_rider(rider));
                 replies.push((
                     call,
-                    attempt.reply(&context.map, &self.calls[call], parts, ruling, version, &mut found).ok(),
+                    attempt.reply(context, &self.calls[call], parts, ruling, version, &mut found).ok(),
                 ));
             }
         }

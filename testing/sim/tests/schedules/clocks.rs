@@ -402,3 +402,35 @@ fn a_replica_that_is_behind_drops_no_outcome() {
     cluster.lift(no_help);
     cluster.finish();
 }
+
+#[test]
+fn a_stopped_nodes_wrong_clock_does_not_side_with_the_next_one() {
+    let mut cluster = Script::with(Plan { zones: 3, ..plan(&[&[1, 2, 3]]) });
+    set_clocks(&mut cluster, [3, 6, 9, 12], TWO_DAYS_MS);
+    (1..=OPERATOR).for_each(|machine| cluster.commit(machine, &["k0"]));
+    cluster.run_for(ms(20_000));
+    [3, 6, 9, 12].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.run_for(ms(10_000));
+    set_clocks(&mut cluster, [2, 5, 8, 11], TWO_DAYS_MS);
+    cluster.run_for(ms(20_000));
+    cluster.commit(2, &["k0"]);
+    let clock = cluster.report(1).clock.unwrap();
+    assert!(clock.timestamps < clock.own + ms(3000), "{clock:?}");
+}
+
+#[test]
+fn a_machine_that_resumes_with_its_clocks_behind_does_not_blame_the_clients() {
+    let mut cluster = Script::with(Plan { zones: 3, ..plan(&[&[1, 2, 3]]) });
+    cluster.commit(1, &["k0"]);
+    let silence = cluster.hold(|parcel| parcel.to.0 == 1);
+    set_clocks(&mut cluster, 2..=OPERATOR, 2 * 3_600_000);
+    cluster.suspend(1, ms(30_000), true);
+    cluster.run_for(ms(29_000));
+    cluster.commit(2, &["k0"]);
+    cluster.run_for(ms(1000));
+    let (_, payment) = payment_from(&mut cluster, 2 * 3_600_000, "paid,");
+    let call = cluster.submit(1, payment);
+    cluster.run_for(ms(1));
+    cluster.lift(silence);
+    assert_eq!(cluster.await_reply(call), Err(Failure::Aborted));
+}

@@ -52,7 +52,7 @@ pub fn add_chunk(rows: &Rows, draft: &mut Draft, chunk: Option<&[u8]>, spared: &
 type OwnedRow = (Vec<u8>, Vec<u8>);
 
 /// The first of this store's rows that the source lacks but has not deleted, or that are outcomes which it has otherwise.
-/// With them comes the key from which to look for more.
+/// Values that both have alike are among them too, which saves looking each up. With them comes the key from which to look for more.
 fn find_kept(
     rows: &Rows,
     family: Family,
@@ -69,9 +69,10 @@ fn find_kept(
         let place = theirs.binary_search_by_key(&(family, key), |row| (row.0, row.1)).ok();
         let is_kept = match family {
             Family::Outcomes => place.is_none_or(|place| theirs[place].2 != stored),
-            Family::Short | Family::Long => {
-                place.is_none() && spared.keeps_missing(key, family.view_row(stored)?.version)
-            }
+            Family::Short | Family::Long => match place {
+                Some(place) => theirs[place].2 == stored,
+                None => spared.keeps_missing(key, family.view_row(stored)?.version),
+            },
         };
         if is_kept {
             bytes += key.len() + stored.len();

@@ -1,22 +1,19 @@
 # A balance cannot be read while one node adds to it late
 
-An independent, model-run test of known bugs and leads showed this in a build between `9552655c` and the next release,
-with `a-balance-cannot-be-read-while-one-node-adds-to-it-late.py`.
+**Found by** an independent, model-run test of known bugs and leads. `9552655c` has it too.
 
-## How it showed
+**How it showed.** Three nodes sent 150 quiet adds a second to a key, and one of them heard 100 ms late. No read of that
+key was answered in 20 s.
 
-One node heard 100 ms late, and sent 150 quiet adds a second to a key. No read of that key was answered in 20 s.
-`9552655c` does the same.
+**Cause.** An add counted as stuck once another that was 20 ms younger had passed it. Reads behind it were then refused
+or withdrawn, and one of the late node's adds was always that late.
 
-## Cause
+**Fix.** A key's queue remembers for about a second how late the adds were that have gone through it. An add is stuck
+only if it is three times as late as those, and a read is not withdrawn before then either. That needs no guess at why
+they are late. Where adds are prompt, one in doubt is found after 20 ms as before. In one run of the script, all 146
+reads were answered, within 0.24 s.
 
-By a reading of `flow/admission/queues.rs`, reads are refused for as long as any add to their keys is late. That was the
-price of [an older fix](bug-quiet-adds-starve-wide-scans.md).
+**Cost.** While some of a key's adds are steadily late, each read of it makes the adds behind it about as late.
 
-## Fix
-
-**This is open,** and no fix has been tried.
-
-## Test
-
-The script, which is an expected failure.
+**Test.** The script of this name, and `a_balance_is_read_although…` in `schedules/tallies/withdrawal.rs`, with the
+mutants `Q6-late-is-stuck` and `Q6-no-patience-with-late-adds`.

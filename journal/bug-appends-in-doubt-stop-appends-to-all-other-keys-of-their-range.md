@@ -2,10 +2,17 @@
 
 **Found by** an independent, model-run test of the fixes to memory.
 
-**How it showed.** 64 MiB of appends are in doubt, because another range has no majority. The healthy range then refuses appends to unrelated values of 4 KiB or more, until the other is back. That takes over 64 unfinished attempts, which the script gets with `--quiet 500ms`.
+**How it showed.** 64 MiB of appends are in doubt, because another range has no majority. The healthy range then refuses
+appends to unrelated values of 4 KiB or more, until the other is back.
 
-**Cause.** `Appends::admit` has one account for the whole range, and stuck shares never leave it. That came with `55714b10`, which keeps appends from exhausting a node's memory. That bug was worse, so the change stays.
+**Cause.** The account of appends that have yet to be written came with `55714b10`, and stuck shares never left it.
 
-**Fix.** **This is still open,** and no fix was built.
+**Fix.** A share leaves the account once it is a second old at a moment when its node holds no attempt back. It then
+waits for something other than the disk. Age alone would not do, since a slow disk would be given another 64 MiB every
+second.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** Other large appends can still be refused for the first second of an outage. When it ends, the node writes the
+stuck appends on top of a full account, at the pace that `weight.rs` allows.
+
+**Test.** The script of this name, and `appends_in_doubt_leave_room…` in `schedules/appends.rs`, with the mutant
+`appends-stuck`.

@@ -29,6 +29,7 @@ pub(super) struct Branch {
     lanes: usize,
     /// Of this fork.
     retries: HashMap<NodeId, usize>,
+    unsized_appends: usize,
 }
 
 impl Branch {
@@ -63,6 +64,12 @@ impl Context {
             Some(branch) => branch.changes.push(Box::new(change)),
             None => change(self),
         }
+    }
+
+    /// Each lane has an equal part of the room that was `left` at the fork for values of unknown size.
+    pub fn may_append_unsized(&mut self, values: usize, left: usize) -> bool {
+        let Some(Branch { unsized_appends, lanes, .. }) = &mut self.branch else { return left > 0 };
+        std::mem::replace(unsized_appends, *unsized_appends + values) < left.div_ceil(*lanes)
     }
 
     /// It serves for any number of forks.
@@ -164,6 +171,7 @@ impl Context {
         self.output.join(take(output));
         self.counters.add(&take(counters));
         branch.retries.clear();
+        branch.unsized_appends = 0;
         branch.rounds.drain(..).for_each(|took| self.note_round(took));
         branch.changes.drain(..).for_each(|change| change(self));
     }

@@ -28,6 +28,7 @@ pub(crate) struct NodeState {
     /// The ranges in which this node can see no attempt through.
     pub stranded: Vec<(RangeId, Plight)>,
     pub(super) disturbed_at: Instant,
+    pub(super) resumed_at: Instant,
     pub(super) lag_gauge: LagGauge,
     pub(super) round_gauge: RoundGauge,
 }
@@ -45,6 +46,7 @@ impl NodeState {
             spilling_bytes: 0,
             stranded: vec![],
             disturbed_at: now,
+            resumed_at: now,
             lag_gauge: LagGauge::default(),
             round_gauge: RoundGauge::default(),
         }

@@ -3,7 +3,7 @@
 //! A deadline is judged by the attempt's timestamp, so that all replicas agree. But a coordinator cannot know that its
 //! time is right: its machine may have stood still with both clocks. Samples of other clocks are late by an unknown time,
 //! so they can show that a moment has come, but never that it has not. Only a clock that is read after the request has
-//! arrived can show that. So the call is held while the replicas of its home key are probed.
+//! arrived can show that. So the call is held while the replicas of its first range are probed.
 //!
 //! Replicas could not judge this with their votes. One that may have lost a vote has to follow its peers' (R14), and so a
 //! late attempt must not get even one.
@@ -11,8 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tessera_map::{Electorate, Nodes, union};
-use tessera_model::{Failure, GenerationId, Instant, NodeId, Timestamp};
+use tessera_map::{Electorate, Map, Nodes, union};
+use tessera_model::{Failure, GenerationId, Instant, NodeId, Scan, Timestamp};
 
 use super::Coordinator;
 use crate::context::{Context, Timer};
@@ -76,8 +76,7 @@ impl Coordinator {
 
     fn hold(&mut self, context: &mut Context, held: Held) {
         let Some(request) = self.calls.get(held.id).map(|call| &call.request) else { return };
-        let key = request.claim().map(|claim| claim.home).or(request.keys().next()).unwrap_or_default();
-        let generation = context.map.range_of(key).current_for(key).id;
+        let generation = first_generation(request, &context.map);
         let queue = self.unchecked.queues.entry(generation).or_default();
         if queue.back().is_none_or(|last| last.turn < context.turn()) {
             let voters = *context.map.electorate(generation).expect("the generation is open");
@@ -202,6 +201,20 @@ impl Held {
         };
         Some(wall - GRACE < self.before)
     }
+}
+
+/// One that every attempt of the request needs, however narrow its scans are.
+fn first_generation(request: &Body, map: &Map) -> GenerationId {
+    let of_key = |key| map.range_of(key).current_for(key).id;
+    let of_scan = |Scan { span, reverse, .. }| {
+        let mut ranges = map.ranges_over(&span);
+        let range = if reverse { ranges.next_back() } else { ranges.next() }?;
+        Some(range.current.iter().find(|generation| generation.span.overlaps(&span))?.id)
+    };
+    let key = request.claim().map(|claim| claim.home).or(request.keys().next());
+    key.map(of_key)
+        .or_else(|| request.scans().filter(|scan| !scan.span.is_empty()).find_map(of_scan))
+        .unwrap_or_else(|| of_key(&[]))
 }
 
 fn earliest_deadline(request: &Body) -> Timestamp {

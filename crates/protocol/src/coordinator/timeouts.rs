@@ -14,6 +14,9 @@ impl Coordinator {
     pub fn on_timer(&mut self, context: &mut Context, replicas: Option<&Replicas>, id: CallId) {
         let now = context.now();
         let Some(call) = self.calls.get_mut(id).filter(|call| call.due <= now) else { return };
+        if call.is_parked {
+            return self.watch_parked(context, id);
+        }
         let Some(attempt) = &mut call.attempt else { return self.begin(context, replicas, id) };
         let (age, disturbed) = (now - attempt.started_at, context.is_disturbed_since(attempt.started_at));
         let is_late = |index| !attempt.parts.is_believed(index);
@@ -52,13 +55,15 @@ impl Coordinator {
             context.timing.vote_pause(age).max(context.timing.wide_round(attempt.shares.shares.len()));
         attempt.parts.retry(context, &attempt.shares.shares, resend);
         call.wake(context, id, pause);
-        for id in stalled {
-            let call = &mut self.calls[id];
-            if !call.pass.has_stalled() {
-                context.count(Event::CallStalled);
-                self.admission.stall(context, &mut call.pass, &call.request);
-            }
-        }
+        stalled.into_iter().for_each(|id| self.stall(context, id));
         self.conclude(context, replicas, id);
+    }
+
+    pub(super) fn stall(&mut self, context: &mut Context, id: CallId) {
+        let call = &mut self.calls[id];
+        if !call.pass.has_stalled() {
+            context.count(Event::CallStalled);
+            self.admission.stall(context, &mut call.pass, &call.request);
+        }
     }
 }

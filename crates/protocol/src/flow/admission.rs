@@ -16,7 +16,7 @@
 //! | each replica | `replica::refusals` | its node's memory is full, its disk is behind, or a coordinator that hears far too late has a vote already |
 //! | | `bulk` | the share is medium or large, and the node's records, unstored writes, unsent results and unwritten blocks together take too much |
 //! | | `headroom` | its own disk has too little left of its reserve |
-//! | | `appends` | the share appends to large values, and the range has many of those yet to write |
+//! | | `appends` | the share appends to large values, and the node has many of those yet to write |
 //! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
 //!
 //! What an attempt loads, computes and sends is known only after its votes, so `weight` and `scans` pace that.

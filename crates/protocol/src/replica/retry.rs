@@ -56,7 +56,7 @@ pub(super) struct Evidence<'a> {
 /// What a tick's retry leaves to the rest of the replica.
 #[derive(Default)]
 pub(super) struct Retried {
-    /// They have outlived their calls.
+    /// These scans and reads have outlived their calls.
     pub overdue_scans: Vec<ShareId>,
     /// A voter whose part they waited for has turned out to be absent (W2).
     pub weighed: Vec<ShareId>,
@@ -86,9 +86,12 @@ impl Retrier {
             }
             let pause = self.retry_one(context, evidence, id, &records[id], &mut retried);
             records[id].detach();
+            let reads_cells = Executor::only_reads_cells(&records[id]);
             if let Some(work) = records.work_mut(id) {
                 work.retry_at = now + context.timing.retry_pause(pause);
-                if work.execution.is_queued() && work.execution.has_scans() && is_scan_overdue(context, work)
+                if work.execution.is_queued()
+                    && (reads_cells || work.execution.has_scans())
+                    && is_scan_overdue(context, work)
                 {
                     retried.overdue_scans.push(id);
                 }
@@ -365,7 +368,9 @@ fn may_recover(
     let waited = (context.now() - work.ballot_since).checked_sub(patience + head_start);
     // A node that cannot hear would only keep outbidding those that can.
     waited.is_some_and(|waited| waited >= context.timing.recovery_stagger() * context.rank(group.holders()))
-        && electorate.quorum(|node| !context.is_quiet(node) && !context.has_piled_up(node))
+        && electorate.quorum(|node| {
+            !context.is_quiet(node) && context.is_heard_since(node, work.ballot_since + patience + head_start)
+        })
 }
 
 /// Whether the generation lacks a quorum, and would have one if a node ran on its other folder.

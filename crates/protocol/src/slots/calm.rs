@@ -2,6 +2,7 @@
 //!
 //! They are *calm* if each is inside its window whichever of the others commit, decided or not. That is so if
 //! every window holds the row's value plus all the others' debits, and the value plus all their credits.
+//! An absent row counts as 0, unless one of them could tell the difference.
 
 use crate::format::body::Tally;
 
@@ -14,15 +15,23 @@ pub(super) struct Calm {
     /// What the value must keep within, with all the debits and with all the credits.
     floor: i128,
     ceiling: i128,
-    /// Those two may be stricter than they need be, since a tally has left.
+    needs_row: bool,
+    /// Those three may be stricter than they need be, since a tally has left.
     pub is_loose: bool,
 }
 
 impl Calm {
-    pub const NONE: Self =
-        Self { count: 0, debits: 0, credits: 0, floor: i128::MIN, ceiling: i128::MAX, is_loose: false };
+    pub const NONE: Self = Self {
+        count: 0,
+        debits: 0,
+        credits: 0,
+        floor: i128::MIN,
+        ceiling: i128::MAX,
+        needs_row: false,
+        is_loose: false,
+    };
 
-    pub fn with(self, Tally { low, high, debit, credit }: Tally) -> Self {
+    pub fn with(self, Tally { low, high, debit, credit, needs_row }: Tally) -> Self {
         let (debit, credit) = (i128::from(debit), i128::from(credit));
         Self {
             count: self.count + 1,
@@ -30,6 +39,7 @@ impl Calm {
             credits: self.credits + credit,
             floor: self.floor.max(i128::from(low) + debit),
             ceiling: self.ceiling.min(i128::from(high) + credit),
+            needs_row: self.needs_row || needs_row,
             ..self
         }
     }
@@ -39,7 +49,8 @@ impl Calm {
         Self { count: self.count - 1, debits, credits, is_loose: true, ..self }
     }
 
-    pub fn holds(&self, value: i64) -> bool {
+    pub fn holds(&self, value: Option<i64>) -> bool {
+        let Some(value) = value.or((!self.needs_row).then_some(0)) else { return false };
         self.floor <= i128::from(value) + self.debits && i128::from(value) + self.credits <= self.ceiling
     }
 }
@@ -54,7 +65,7 @@ mod tests {
         for _ in 0..20_000 {
             let mut draw = |_| {
                 let (low, high, delta) = (random.i64(-20..2), random.i64(-2..20), random.i64(-6..6));
-                Tally { low, high, debit: delta.min(0), credit: delta.max(0) }
+                Tally { low, high, debit: delta.min(0), credit: delta.max(0), needs_row: false }
             };
             let tallies: [_; 4] = std::array::from_fn(&mut draw);
             let is_inside = |own: usize, committed: usize| {
@@ -63,7 +74,11 @@ mod tests {
                     .contains(&others.map(|other| tallies[other].debit + tallies[other].credit).sum())
             };
             let expected = (0..4).all(|own| (0..16).all(|committed| is_inside(own, committed)));
-            assert_eq!(tallies.into_iter().fold(Calm::NONE, Calm::with).holds(0), expected, "{tallies:?}");
+            assert_eq!(
+                tallies.into_iter().fold(Calm::NONE, Calm::with).holds(Some(0)),
+                expected,
+                "{tallies:?}"
+            );
         }
     }
 }

@@ -4,6 +4,8 @@
 //! place it can end up in, and so holds up whatever it might precede. Nothing waits for anything
 //! behind it, so there are no cycles. The tallies at the front do not wait for each other while they are [calm](super::calm).
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use tessera_model::{GenerationId, Timestamp, Version};
 
@@ -120,11 +122,11 @@ impl Queue {
         }
     }
 
-    /// Whether a read, or a write, would conflict with a waiter from before `stuck`, or with one that may be slow
-    /// from before `late`.
-    pub fn may_hold_up(&self, writes: bool, late: Timestamp, stuck: Timestamp) -> bool {
-        let mut old = self.waiters.iter().take_while(|waiter| waiter.place.at < late);
-        old.any(|waiter| (writes || waiter.writes) && (waiter.may_be_slow || waiter.place.at < stuck))
+    /// Whether a read, or a write, would conflict with a waiter of these times that may be slow, or is from before `stuck`.
+    pub fn may_hold_up(&self, writes: bool, times: Range<Timestamp>, stuck: Timestamp) -> bool {
+        let old = self.waiters.iter().take_while(|waiter| waiter.place.at < times.end);
+        old.skip_while(|waiter| waiter.place.at < times.start)
+            .any(|waiter| (writes || waiter.writes) && (waiter.may_be_slow || waiter.place.at < stuck))
     }
 
     pub fn first_writer_up_to(&self, at: Timestamp) -> Option<ShareId> {
@@ -132,7 +134,7 @@ impl Queue {
     }
 }
 
-/// Tallies. Each `value` is the integer that the cell holds now.
+/// Tallies. Each `value` is the integer that the cell holds now, if it has a row.
 impl Queue {
     /// Whether any waiter could pass another, if the value allowed.
     #[inline]
@@ -142,7 +144,7 @@ impl Queue {
 
     /// Finds out how far it is calm, and adds those who have become so to `freed`. Call it when a waiter has come or
     /// left, or the value has changed. Leaving that out can only keep a tally waiting.
-    pub fn settle(&mut self, value: i64, freed: &mut Runnable) {
+    pub fn settle(&mut self, value: Option<i64>, freed: &mut Runnable) {
         let Self { waiters, calm, .. } = self;
         let extend = |mut calm: Calm| {
             let next = |calm: Calm| Some(calm.with(waiters.get(calm.count)?.tally?));
@@ -160,30 +162,30 @@ impl Queue {
         freed.extend(waiters[before.min(calm.count)..calm.count].iter().rev().map(Waiter::id));
     }
 
-    fn calm(&self, value: i64) -> Option<&Calm> {
+    fn calm(&self, value: Option<i64>) -> Option<&Calm> {
         self.calm.as_deref().filter(|calm| calm.holds(value))
     }
 
     /// Q2, for the waiters up to and with this place.
-    pub fn is_calm(&self, value: i64, place: Version) -> bool {
+    pub fn is_calm(&self, value: Option<i64>, place: Version) -> bool {
         self.calm(value)
             .is_some_and(|calm| self.waiters.get(calm.count).is_none_or(|next| next.place > place))
     }
 
     /// Whether the waiter at this place could pass the first, once those between them that are not calm have left.
-    pub fn could_pass(&self, value: i64, place: Version) -> bool {
+    pub fn could_pass(&self, value: Option<i64>, place: Version) -> bool {
         let front = self.calm_front(value);
         let own = self.waiters.get(self.index(place)).and_then(|waiter| waiter.tally);
         self.is_calm(value, place) || front.zip(own).is_some_and(|(front, own)| front.with(own).holds(value))
     }
 
     /// Whether a tally that joined it now could pass all its waiters.
-    pub fn would_pass(&self, value: i64, tally: Tally) -> bool {
+    pub fn would_pass(&self, value: Option<i64>, tally: Tally) -> bool {
         self.calm_front(value)
             .is_some_and(|front| front.count == self.len() && front.with(tally).holds(value))
     }
 
-    fn calm_front(&self, value: i64) -> Option<Calm> {
+    fn calm_front(&self, value: Option<i64>) -> Option<Calm> {
         let front = self.calm(value).copied().filter(|calm| calm.count > 0);
         front.or_else(|| Some(Calm::NONE.with(self.first()?.tally?)))
     }

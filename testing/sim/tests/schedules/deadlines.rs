@@ -1,7 +1,7 @@
 //! Deadlines and timestamps against the true time, when one machine has lost track of it.
 
 use tessera_model::{
-    Answer, Failure, Guard, Key, Operation, Request, Timestamp, Transaction, Value, Verdict,
+    Answer, Failure, Guard, Key, Operation, Request, Scan, Span, Timestamp, Transaction, Value, Verdict,
 };
 
 use tessera_protocol::report::Event;
@@ -433,4 +433,21 @@ fn a_retention_that_reaches_back_before_1970_moves_no_timestamp() {
         assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
         cluster.finish();
     }
+}
+
+#[test]
+fn a_scan_with_a_deadline_needs_no_range_that_it_does_not_read() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[4, 5, 6]]);
+    cluster.commit(4, &["k1"]);
+    [1, 2].into_iter().for_each(|machine| cluster.kill(machine));
+    let scan = |start, end| {
+        let span = Span { start: Key::new(start), end: Key::new(end) };
+        Operation::Scan(Scan { span, limit: 5, reverse: false })
+    };
+    for operations in [vec![scan("k1", "k1z")], vec![scan("k0", "k0"), scan("k1", "k1z")]] {
+        let guards = before(cluster.true_time() + ms(60_000));
+        let call = cluster.submit(4, Request::Transact(Transaction { id: None, guards, operations }));
+        assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));
+    }
+    cluster.finish();
 }

@@ -1,7 +1,7 @@
 //! Beginning no attempt that could not be seen through at once.
 
 use tessera_map::Electorate;
-use tessera_model::{Failure, NodeId, RangeId};
+use tessera_model::{Failure, Instant, NodeId, RangeId};
 
 use super::headroom;
 use crate::context::Context;
@@ -16,11 +16,15 @@ pub(crate) enum Hold {
     Unheard,
 }
 
-/// The peers that are in the way are probed, so that the refusals end by themselves.
-pub(crate) fn check_attempt(context: &mut Context, shares: &[(Electorate, Share)]) -> Result<(), Hold> {
+/// The peers that are in the way are probed, so that the refusals end by themselves. The call has been `held` since then.
+pub(crate) fn check_attempt(
+    context: &mut Context,
+    shares: &[(Electorate, Share)],
+    held: Instant,
+) -> Result<(), Hold> {
     let is_fit = |node, range| context.may_vote(node, range) && !context.has_piled_up(node);
     if !shares.iter().all(|(electorate, _)| electorate.quorum(|node| is_fit(node, electorate.range))) {
-        check_quorums(context, shares)?;
+        check_quorums(context, shares, held)?;
     }
     if let Some(node) =
         shares.iter().find_map(|(electorate, share)| headroom::full_voter(context, electorate, share))
@@ -31,13 +35,14 @@ pub(crate) fn check_attempt(context: &mut Context, shares: &[(Electorate, Share)
     Ok(())
 }
 
-fn check_quorums(context: &mut Context, shares: &[(Electorate, Share)]) -> Result<(), Hold> {
+fn check_quorums(context: &mut Context, shares: &[(Electorate, Share)], held: Instant) -> Result<(), Hold> {
     if let Some(range) = without_quorum(context, shares, Context::may_vote) {
         context.count(Event::NotAdmitted);
         return Err(Hold::Refused(Failure::Unreachable(range)));
     }
     // An attempt holds up its keys everywhere until this node has read the votes.
-    let is_heard = |context: &Context, node, _| !context.is_absent(node) && !context.has_piled_up(node);
+    let is_heard =
+        |context: &Context, node, _| !context.is_absent(node) && context.is_heard_since(node, held);
     without_quorum(context, shares, is_heard).map_or(Ok(()), |_| Err(Hold::Unheard))
 }
 

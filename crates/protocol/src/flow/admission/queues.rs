@@ -5,6 +5,7 @@
 //! Neither counts the tallies that a tally can pass. A third keeps a queue calm while its first tally is stuck.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tessera_map::{ClusterVersion, Map};
 use tessera_model::{Key, Timestamp, Version};
@@ -19,30 +20,45 @@ pub(super) const WRITERS_MIN: usize = 8;
 const SERVED_PARTS: usize = 8;
 /// Beyond this many scans in a range, even a new one counts as something old for a writer to wait behind.
 const SCANS_MIN: usize = 64;
+/// It makes up for a halving, and leaves a margin.
+const LATENESS_FACTOR: u32 = 3;
 
 /// About how many writers were let through lately, and when that was last halved.
 #[derive(Default)]
 pub(crate) struct Served {
-    count: usize,
+    count: u32,
     halved_at: Timestamp,
     last_at: Timestamp,
+    /// About the most that one of them was older than a tally which had passed it. It is halved with the count.
+    passed_by_micros: u32,
 }
 
 impl Served {
     pub fn add(&mut self, at: Timestamp, timing: &Timing) {
         if at > self.halved_at + timing.served_half_life() {
             (self.count, self.halved_at) = (self.count / 2, at);
+            self.passed_by_micros /= 2;
         }
         (self.count, self.last_at) = (self.count + 1, at);
     }
 
     pub(super) fn lately(&self, time: Timestamp, timing: &Timing) -> usize {
-        if time > self.halved_at + timing.served_memory() { 0 } else { self.count }
+        if time > self.halved_at + timing.served_memory() { 0 } else { self.count as usize }
+    }
+
+    pub fn note_passed(&mut self, by: Duration, timing: &Timing) {
+        self.passed_by_micros = self.passed_by_micros.max(by.min(timing.queue_wait() / 2).as_micros() as u32);
+    }
+
+    /// How late a tally may be without that showing anything, since others as late have just gone through.
+    pub fn usual_lateness(&self, time: Timestamp, timing: &Timing) -> Duration {
+        let micros = if self.lately(time, timing) > 0 { self.passed_by_micros } else { 0 };
+        Duration::from_micros(micros.into()) * LATENESS_FACTOR
     }
 }
 
 fn is_long(queue: &Queue) -> bool {
-    queue.writers() > WRITERS_MIN + queue.served.count / SERVED_PARTS
+    queue.writers() > WRITERS_MIN + queue.served.count as usize / SERVED_PARTS
 }
 
 /// Whether an attempt that began at `time` would wait too long in the queue.
@@ -55,10 +71,11 @@ fn is_jammed(queue: &Queue, time: Timestamp, writes: bool, timing: &Timing) -> b
 }
 
 /// Whether an attempt that began at `time` conflicts with a tally that may not leave the front of the queue for long.
-/// Mere slowness would not let much later ones pass it.
+/// Mere slowness would not let much later ones pass it, unless that is usual at this key.
 fn has_stuck_tally(slot: &Slot, time: Timestamp, writes: bool, insists: bool, timing: &Timing) -> bool {
     slot.first_tally(writes).is_some_and(|at| {
-        let is_passed = slot.row().flatten().is_some_and(|row| at < row.version.at - timing.tally_patience());
+        let patience = timing.tally_patience().max(slot.queue.served.usual_lateness(time, timing));
+        let is_passed = slot.row().flatten().is_some_and(|row| at < row.version.at - patience);
         is_passed && at < time && !insists || at < time - timing.queue_wait()
     })
 }

@@ -55,6 +55,10 @@ impl OpenScans {
         self.all.push((share, read, now));
     }
 
+    pub fn has(&self, share: ShareId) -> bool {
+        self.all.iter().any(|(other, ..)| *other == share)
+    }
+
     /// Returns the share's read, unless it has none open.
     pub fn close(&mut self, share: ShareId) -> Option<ReadId> {
         let index = self.all.iter().position(|(other, ..)| *other == share)?;

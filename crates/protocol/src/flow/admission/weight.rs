@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use tessera_model::{Instant, NodeId, Position, RangeId};
 
+use super::appends::OwedAppends;
 use crate::check::Digest;
 use crate::context::{Context, Timer};
 use crate::format::attempt::{Route, ShareId};
@@ -76,6 +77,7 @@ impl Limits {
 /// What heavy attempts have left to be stored or sent, and who waits for that.
 #[derive(Default)]
 pub(crate) struct Burden {
+    pub(super) appends: OwedAppends,
     computed: VecDeque<(Position, usize)>,
     computed_bytes: usize,
     /// What has been computed since this time.
@@ -162,6 +164,9 @@ impl Context {
         }
         while let Some((_, bytes)) = burden.computed.pop_front_if(|(batch, _)| *batch <= stored) {
             burden.computed_bytes -= bytes;
+        }
+        if burden.waiting.is_empty() {
+            burden.appends.drop_stuck(now, &self.timing);
         }
         for to in burden.unsent.keys().copied().collect::<Vec<_>>() {
             self.send_waiting_results(to);

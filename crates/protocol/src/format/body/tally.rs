@@ -1,8 +1,10 @@
 //! Q1: the uses of a cell whose order among each other may make no difference.
 
 use smallvec::{SmallVec, smallvec};
+use tessera_map::{ClusterVersion, Map};
 
 use super::{Action, Body, KeyedStep, Step, traits};
+use crate::format::attempt::Share;
 
 /// The longest integer.
 const INTEGER_BYTES_MAX: usize = "-9223372036854775808".len();
@@ -16,23 +18,31 @@ pub(crate) struct Tally {
     /// The least and the most that it may add, which is nothing if it does not commit. Only in a bundle are both other than zero.
     pub debit: i64,
     pub credit: i64,
+    /// Otherwise an absent row is to it as 0 is.
+    pub needs_row: bool,
 }
 
 impl Tally {
-    const NOTHING: Self = Self { low: i64::MIN, high: i64::MAX, debit: 0, credit: 0 };
+    const NOTHING: Self = Self { low: i64::MIN, high: i64::MAX, debit: 0, credit: 0, needs_row: false };
 
     /// `None` if the step makes the use exact, as do adds that together overflow.
     #[inline]
     fn then(self, action: Action) -> Option<Self> {
-        let Self { low, high, debit, credit } = self;
+        let Self { low, high, debit, credit, .. } = self;
         Some(match action {
-            Action::Exists(true) => self,
+            Action::Exists(true) => Self { needs_row: true, ..self },
             Action::AtLeast(least) => Self { low: low.max(least), ..self },
             Action::AtMost(most) => Self { high: high.min(most), ..self },
             Action::QuietAdd(more) => {
                 let delta = (debit + credit).checked_add(more)?;
                 let (least, most) = (i64::MIN.saturating_sub(delta), i64::MAX.saturating_sub(delta));
-                Self { low: low.max(least), high: high.min(most), debit: delta.min(0), credit: delta.max(0) }
+                Self {
+                    low: low.max(least),
+                    high: high.min(most),
+                    debit: delta.min(0),
+                    credit: delta.max(0),
+                    ..self
+                }
             }
             _ => return None,
         })
@@ -47,7 +57,13 @@ impl Tally {
             high: self.high.checked_sub(later.credit)?.min(later.high.checked_sub(self.credit)?),
             debit: self.debit.checked_add(later.debit)?,
             credit: self.credit.checked_add(later.credit)?,
+            needs_row: self.needs_row || later.needs_row,
         })
+    }
+
+    /// Whether the integer, or the absence of a row, is inside its window.
+    pub fn admits(&self, value: Option<i64>) -> bool {
+        (value.is_some() || !self.needs_row) && (self.low..=self.high).contains(&value.unwrap_or(0))
     }
 
     /// What a stored value of so many bytes counts for against the limit on reading, if a tally reads it.
@@ -104,6 +120,19 @@ impl Body {
     }
 }
 
+impl Share {
+    /// As [`Body::tallies`]. Before version 9, the riders of a bundle over several ranges pass one another only on a row
+    /// that exists. Its part shows that, so no other attempt may create the row out of turn.
+    #[inline]
+    pub(crate) fn tallies(&self, map: &Map, cells: usize) -> SmallVec<[Option<Tally>; 6]> {
+        let mut tallies = self.body.tallies(cells);
+        if self.body.is_bundle() && self.route.len() > 1 && map.version_at(self.epoch) < ClusterVersion::V9 {
+            tallies.iter_mut().flatten().for_each(|tally| tally.needs_row = true);
+        }
+        tallies
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tessera_model::{Guard, Key, Operation, Request, RequestId, Test, Transaction, Uuid};
@@ -124,14 +153,8 @@ mod tests {
     #[test]
     fn a_use_is_a_tally_only_if_all_its_steps_allow() {
         let tally = |tests: &[Test], operations: &[_]| body(tests, operations).tallies(2)[0];
-        assert_eq!(
-            tally(&[Test::AtLeast(5)], &[DEBIT]),
-            Some(Tally { low: 5, high: i64::MAX, debit: -5, credit: 0 })
-        );
-        assert_eq!(
-            tally(&[], &[DEBIT; 2]),
-            Some(Tally { low: i64::MIN + 10, high: i64::MAX, debit: -10, credit: 0 })
-        );
+        assert_eq!(tally(&[Test::AtLeast(5)], &[DEBIT]), Some(Tally { low: 5, debit: -5, ..Tally::NOTHING }));
+        assert_eq!(tally(&[], &[DEBIT; 2]), Some(Tally { low: i64::MIN + 10, debit: -10, ..Tally::NOTHING }));
         assert_eq!(tally(&[Test::Exists(false)], &[DEBIT]), None);
         assert_eq!(tally(&[], &[DEBIT, Operation::Get]), None);
         assert_eq!(tally(&[], &[DEBIT, |key| Operation::QuietAdd(key, i64::MIN)]), None);

@@ -3,14 +3,30 @@
 //! A bundle runs as a whole, so it waits for whatever any rider waits for. That is brief, unless the wait is for an attempt
 //! that may be slow for a reason outside the range, or for one that is stuck already. A coordinator therefore bundles only requests that
 //! would meet such attempts on the same keys. It sees only the queues of its own node, so the voters check again.
+//!
+//! A voter cannot yet tell whether a young attempt will be slow. It then casts its vote, but keeps that from the coordinator
+//! until the attempt ahead has left. If that is late, it refuses after all, and the coordinator has the bundle decided invalid.
+
+use std::ops::Range;
 
 use smallvec::SmallVec;
-use tessera_model::{Key, Timestamp};
+use tessera_model::{Instant, Key, NodeId, Timestamp};
 
 use super::{Execution, Executor};
 use crate::Body;
 use crate::context::Context;
-use crate::format::attempt::Share;
+use crate::format::attempt::{Share, ShareId};
+use crate::format::message::{Message, ToProposer};
+use crate::replica::records::Records;
+use crate::report::Event;
+
+/// A vote that has been cast, and that its coordinator has yet to be told.
+pub(super) struct WithheldVote {
+    id: ShareId,
+    to: NodeId,
+    vote: Timestamp,
+    since: Instant,
+}
 
 /// Another range can leave the attempt in doubt, or its coordinator hears late.
 pub(super) fn may_be_slow(context: &Context, share: &Share) -> bool {
@@ -24,7 +40,9 @@ impl Executor {
         let stuck = context.clock.time() - context.timing.long_queue_wait();
         let mut tallies = None::<SmallVec<_>>;
         context.slots.find_values(self.owner, request).filter_map(move |(number, access, slot)| {
-            slot.queue.may_hold_up(access.writes, Timestamp::MAX, stuck).then_some(())?;
+            slot.queue
+                .may_hold_up(access.writes, Timestamp::default()..Timestamp::MAX, stuck)
+                .then_some(())?;
             let tallies = tallies.get_or_insert_with(|| request.tallies(request.cells().count()));
             let passes = tallies.get(number).copied().flatten().is_some_and(|tally| {
                 slot.row().is_none()
@@ -34,15 +52,96 @@ impl Executor {
         })
     }
 
-    /// A key on which some riders of a bundle that is lined up, but not all, are held up. A refusal costs them all another
-    /// attempt, so an attempt that may be slow counts here only once it is late. The riders of a star seldom meet one.
+    /// A read can still be withdrawn after it has committed (Q6).
+    #[inline]
+    pub fn may_withhold_vote(share: &Share) -> bool {
+        share.body.is_bundle() && !share.read_only
+    }
+
+    /// What to tell the coordinator now of such a vote, if anything.
+    pub fn tell_vote(
+        &mut self,
+        context: &Context,
+        records: &Records,
+        id: ShareId,
+        to: NodeId,
+        vote: Timestamp,
+    ) -> Option<ToProposer> {
+        let Some((share, execution)) = undecided(records, id) else { return Some(ToProposer::Vote(vote)) };
+        // The vote would put it behind an attempt that now waits for it, so it cannot wait for that one.
+        if vote > id.attempt.time
+            && let Some(key) = Self::key_held_up(
+                context,
+                share,
+                execution,
+                id.attempt.time.next()..vote,
+                Timestamp::default(),
+            )
+        {
+            return Some(ToProposer::Busy(Some(Box::new(key))));
+        }
+        if Self::key_at_risk(context, share, execution).is_none() {
+            return Some(ToProposer::Vote(vote));
+        }
+        if self.withheld.iter().all(|other| other.id != id) {
+            self.withheld.push(WithheldVote { id, to, vote, since: context.now() });
+        }
+        None
+    }
+
+    #[inline]
+    pub fn withholds_votes(&self) -> bool {
+        !self.withheld.is_empty()
+    }
+
+    pub fn release_votes(&mut self, context: &mut Context, records: &Records) {
+        let patience = context.timing.tally_patience() + context.lag_of(context.me);
+        self.withheld.retain(|&WithheldVote { id, to, vote, since }| {
+            match undecided(records, id)
+                .and_then(|(share, execution)| Self::key_at_risk(context, share, execution))
+            {
+                None => context.promise(to, Message::Proposer(id, ToProposer::Vote(vote))),
+                Some(_) if context.now() - since < patience => return true,
+                Some(key) => {
+                    context.count(Event::VoteRefused);
+                    context.send(to, Message::Proposer(id, ToProposer::Busy(Some(Box::new(key)))));
+                }
+            }
+            false
+        });
+    }
+
+    fn key_at_risk(context: &Context, share: &Share, execution: &Execution) -> Option<Key> {
+        Self::key_held_up(
+            context,
+            share,
+            execution,
+            Timestamp::default()..share.id.attempt.time,
+            Timestamp::default(),
+        )
+    }
+
+    /// A reason to refuse a bundle at once. That costs all its riders another attempt, so an attempt that may be slow counts
+    /// here only once it is late. The riders of a star seldom meet one.
     pub(super) fn divisive_key(context: &Context, share: &Share, execution: &Execution) -> Option<Key> {
-        // The riders of any other bundle over more ranges all add exactly to one key, and would wait for each other anyway.
-        let are_apart = share.route.len() <= 2 || share.route.has_spokes();
-        let place = execution.place.filter(|_| share.body.is_bundle() && are_apart)?;
+        let place = execution.place.filter(|_| share.body.is_bundle())?;
         let time = place.at - context.lag_of(context.me);
         let (late, stuck) = (time - context.timing.tally_patience(), time - context.timing.long_queue_wait());
         let late = if share.route.has_spokes() { place.at } else { late };
+        Self::key_held_up(context, share, execution, Timestamp::default()..late, stuck)
+    }
+
+    /// A key on which some riders of a bundle that is lined up, but not all, [may be held up](crate::slots::Queue::may_hold_up).
+    fn key_held_up(
+        context: &Context,
+        share: &Share,
+        execution: &Execution,
+        times: Range<Timestamp>,
+        stuck: Timestamp,
+    ) -> Option<Key> {
+        // The riders of any other bundle over more ranges all add exactly to one key, and would wait for each other anyway.
+        let are_apart = share.route.len() <= 2 || share.route.has_spokes();
+        let place = execution.place.filter(|_| are_apart)?;
         let is_used_by_all = |cell| {
             share
                 .body
@@ -51,9 +150,14 @@ impl Executor {
         };
         (0..).zip(&execution.footprint.touches).find_map(|(cell, touch)| {
             let slot = &context.slots[touch.slot];
-            let is_held_up = slot.queue.may_hold_up(touch.writes, late, stuck)
+            let is_held_up = slot.queue.may_hold_up(touch.writes, times.clone(), stuck)
                 && !(touch.is_tally && (slot.row().is_none() || slot.is_calm(place)));
             (is_held_up && !is_used_by_all(cell)).then(|| slot.cell.key().clone())
         })
     }
+}
+
+fn undecided(records: &Records, id: ShareId) -> Option<(&Share, &Execution)> {
+    let record = records.unfinished_record(id).filter(|record| record.decision.is_none())?;
+    Some((record.share()?, &record.work()?.execution))
 }

@@ -228,3 +228,53 @@ fn an_add_that_was_calm_before_a_copy_passes_once_its_row_is_loaded_again() {
     assert_eq!(stored(&cluster, 3, "k0"), Some(121));
     cluster.finish();
 }
+
+/// `k0.new` does not exist, and so many credits to it are in doubt in one attempt.
+fn with_a_new_account_in_doubt(versions: Versions, credits: usize) -> Script {
+    let mut cluster = opened(Plan { versions, ..plan(&[&[1, 2, 3], &[5, 6, 7]]) });
+    cluster.hold(|parcel| (5..=7).contains(&parcel.from.0));
+    (0..credits).for_each(|_| _ = add(&mut cluster, 8, &[("k0.new", 7), ("k1", -7)]));
+    cluster.run_for(ms(2));
+    assert_eq!(cluster.count(Event::Bundle), u64::from(credits > 1));
+    cluster.crash(8);
+    cluster
+}
+
+/// `Q2-absent-in-old-bundles`. Under version 8, the part of a bundle depends on whether its row exists.
+#[test]
+fn a_credit_to_a_new_account_passes_those_in_doubt() {
+    for (versions, credits) in LAST_TWO.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)]) {
+        let mut cluster = with_a_new_account_in_doubt(versions, credits);
+        cluster.run_for(ms(3000));
+        let credit = add(&mut cluster, 2, &[("k0.new", 1)]);
+        assert_eq!(cluster.await_reply(credit).is_ok(), credits == 1 || versions == Versions::Newest);
+        cluster.finish();
+    }
+}
+
+/// `Q2-absent-exists`.
+#[test]
+fn a_guard_on_existence_waits_for_the_credit_that_may_create_its_account() {
+    let mut cluster = with_a_new_account_in_doubt(Versions::Newest, 1);
+    let guard = Guard { key: Key::new("k0.new"), test: Test::Exists(true) };
+    let call = cluster.write(2, vec![guard], vec![Operation::QuietAdd(Key::new("k0.new"), 1)]);
+    cluster.run_for(ms(100));
+    assert_eq!(cluster.reply(call), None);
+    cluster.finish();
+}
+
+/// `Q2-absent-is-not-calm`. 3 finds no row for the bundle, and the others find that of a credit which has passed it.
+#[test]
+fn a_bundle_has_the_same_part_whether_or_not_a_passer_has_created_its_account() {
+    let mut cluster = opened(plan(&[&[1, 2, 3], &[5, 6, 7]]).without_delegates());
+    let doubt = cluster
+        .hold_messages(|parcel, message| parcel.from.0 >= 5 && parcel.to.0 <= 2 && !pre_accept(message));
+    let riders = [(); 2].map(|()| add(&mut cluster, 8, &[("k0.new", 7), ("k1", -7)]));
+    cluster.run_for(ms(3));
+    commit(&mut cluster, 1, &[("k0.new", 1)]);
+    assert!(cluster.count(Event::TallyPassed) > 0 && cluster.reply(riders[0]).is_none());
+    cluster.crash(2);
+    cluster.lift(doubt);
+    assert_eq!(riders.map(|call| verdict(&mut cluster, call)), [Verdict::Committed; 2]);
+    cluster.finish();
+}

@@ -298,3 +298,24 @@ fn a_scan_over_several_ranges_is_not_withdrawn_by_a_holder_that_has_not_voted_fo
     };
     a_wide_scan_is_answered(leave_out, |_| {});
 }
+
+/// `Q6-late-is-stuck`, `Q6-no-patience-with-late-adds`.
+#[test]
+fn a_balance_is_read_although_the_adds_of_one_node_are_always_late() {
+    for (late, delay) in [(3, 40), (3, 100), (4, 70)] {
+        let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+        cluster.delay(late, ms(delay));
+        let mut reads = vec![];
+        for beat in 0..300 {
+            for machine in [1, 2, late] {
+                add(&mut cluster, machine, &[("k0", 1)]);
+                cluster.run_for(ms(5));
+            }
+            reads.extend((beat >= 100 && beat % 10 == 0).then(|| cluster.get(1, &["k0"])));
+        }
+        let answered = reads.into_iter().filter(|&read| cluster.await_reply(read).is_ok()).count();
+        assert!(answered >= 18, "{answered} of 20 reads were answered, with {late} late by {delay} ms");
+        cluster.delay(late, Duration::ZERO);
+        cluster.finish();
+    }
+}

@@ -35,7 +35,13 @@ fn fill(store: &Store) {
 fn stage_a_copy(receiver: &Store) {
     let (giver, _folder) = open();
     fill(&giver);
-    let read = ReadWork::Chunk { copy: COPY, span: Span::data(), cursor: None, bytes: 2 * BYTES as usize };
+    let read = ReadWork::Chunk {
+        copy: COPY,
+        span: Span::data(),
+        cursor: None,
+        bytes: 2 * BYTES as usize,
+        omission: None,
+    };
     let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
     receiver.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();
     receiver.bulk(BulkWork::Seal(COPY)).unwrap();

@@ -33,7 +33,13 @@ fn read_a_changed_block(folder: &Path, from_end: usize) {
     drop(store);
     let files = fs::read_dir(folder.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
     change_block(&files.max_by_key(|file| file.metadata().unwrap().len()).unwrap(), from_end, 64);
-    _ = open().read(ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20 });
+    _ = open().read(ReadWork::Chunk {
+        copy: CopyId(0),
+        span: Span::data(),
+        cursor: None,
+        bytes: 1 << 20,
+        omission: None,
+    });
 }
 
 /// A stated limit. See docs/promises.md. The test runs itself again, in processes that may crash.

@@ -188,7 +188,13 @@ impl Node {
             assert!(rows.iter().map(|(key, row)| (key, &row.value)).eq(values), "a scan is wrong");
         }
         store
-            .read(ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 30 })
+            .read(ReadWork::Chunk {
+                copy: CopyId(0),
+                span: Span::data(),
+                cursor: None,
+                bytes: 1 << 30,
+                omission: None,
+            })
             .map(drop)
     }
 

@@ -60,9 +60,9 @@ pub(crate) fn bar(intent: Intent, row: Option<&Row>) -> Option<Bar> {
 }
 
 /// The version of the transaction that left this outcome row, if the row has it.
-pub(crate) fn recorded_version(row: &Row) -> Option<Version> {
+pub(crate) fn recorded_version(value: &[u8]) -> Option<Version> {
     let (OutcomeRow { .. }, Suffix { at, lag, coordinator, incarnation }) =
-        postcard::from_bytes(&row.value).ok()?;
+        postcard::from_bytes(value).ok()?;
     Some(Version {
         at,
         attempt: AttemptId { time: Timestamp(at.0.wrapping_sub(lag)), coordinator, incarnation },
@@ -90,7 +90,7 @@ mod tests {
         let (old, new) = (row(9, None), row(9, version));
         assert_eq!(*old.value, [&[1][..], &[7; 32], &[0, 9]].concat());
         assert_eq!(*new.value, [&*old.value, &[8, 0, 0, 0, 0, 0, 0, 1, 2, 3, 4, 5]].concat());
-        assert_eq!([&old, &new].map(recorded_version), [None, version]);
+        assert_eq!([&old, &new].map(|row| recorded_version(&row.value)), [None, version]);
         assert_eq!(bar(Intent::Peek, Some(&old)), bar(Intent::Peek, Some(&new)));
     }
 
@@ -102,6 +102,6 @@ mod tests {
             incarnation: IncarnationId(u32::MAX),
         };
         let version = Some(Version { at: Timestamp::MAX, attempt });
-        assert_eq!(recorded_version(&row(u64::MAX, version)), version);
+        assert_eq!(recorded_version(&row(u64::MAX, version).value), version);
     }
 }

@@ -41,7 +41,8 @@ fn change_block(disk: &mut Disk, table: &PathBuf, change: impl FnOnce(&mut [u8])
 }
 
 fn chunk(disk: &Disk) -> Result<Opaque, Error> {
-    let all = ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20 };
+    let all =
+        ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20, omission: None };
     let Completion::Chunk { rows, .. } = disk.store().read(all)? else { unreachable!() };
     Ok(rows)
 }
@@ -116,7 +117,13 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_copy() {
         change_block(&mut disk, &table, |block| block[place] ^= bit);
         let (span, mut cursor) = (span(0..ROWS), None);
         let report = loop {
-            match disk.store().read(ReadWork::Chunk { copy: CopyId(0), span: span.clone(), cursor, bytes }) {
+            match disk.store().read(ReadWork::Chunk {
+                copy: CopyId(0),
+                span: span.clone(),
+                cursor,
+                bytes,
+                omission: None,
+            }) {
                 Ok(Completion::Chunk { cursor: next @ Some(_), .. }) => cursor = next,
                 end => break end.map(drop).expect_err("old rows were copied"),
             }
@@ -287,7 +294,13 @@ fn first_row_after_a_copy(chunk: Opaque) -> Result<Option<u8>, Error> {
 #[should_panic(expected = "an old row is copied")]
 fn a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy() {
     let copy = |disk: &Disk| {
-        let work = ReadWork::Chunk { copy: CopyId(0), span: span(0..8), cursor: None, bytes: 1 << 20 };
+        let work = ReadWork::Chunk {
+            copy: CopyId(0),
+            span: span(0..8),
+            cursor: None,
+            bytes: 1 << 20,
+            omission: None,
+        };
         let Completion::Chunk { rows, .. } = disk.store().read(work)? else { unreachable!() };
         first_row_after_a_copy(rows)
     };

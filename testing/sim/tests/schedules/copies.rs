@@ -347,9 +347,8 @@ fn a_drain_from_slow_disks_ends_beside_overwrites_although_the_size_of_its_range
     panic!("{} copies were given up", cluster.count(Event::CopyOutrun));
 }
 
-/// An open bug. See the README. The learner takes every write, and so would do as a replica.
+/// The learner takes every write, and so would do as a replica.
 #[test]
-#[should_panic(expected = "the drain never ends")]
 fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
@@ -360,4 +359,27 @@ fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     }
     assert!(cluster.count(Event::CopyOutrun) > 0);
     assert!(has_moved(&cluster), "the drain never ends");
+}
+
+/// The writes take four fifths of the link, and their rows lie before, among or beyond the others.
+#[test]
+fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_the_link() {
+    for prefix in ["k0.!", "k0.2z", "k0.z"] {
+        let mut cluster = loaded(|plan| plan.timing.learner = ms(2000));
+        cluster.narrow(4, 330_000);
+        cluster.destroy(3);
+        cluster.propose(1, Change::Drain(NodeId(3)));
+        for row in 0.. {
+            assert!(row < 20_000, "{} copies were given up", cluster.count(Event::CopyOutrun));
+            let word = Value::new("x".repeat(4 * ROW_BYTES - 1) + ",");
+            cluster.write(1, vec![], vec![Operation::Append(Key::new(format!("{prefix}{row:06}")), word)]);
+            cluster.run_for(ms(20));
+            if cluster.stored_value(4, "k0.0").is_some() {
+                break;
+            }
+        }
+        cluster.run_until(has_moved);
+        cluster.run_for(FORGETTING);
+        assert!(cluster.stored_rows(4) == cluster.stored_rows(1));
+    }
 }

@@ -105,9 +105,8 @@ fn large_bookmarks_are_set_less_often_and_the_copy_goes_on_from_them() {
     cluster.finish();
 }
 
-/// An open bug: the others forget each write without 3, and then cannot go on from its bookmark. See the README.
+/// The others forget each write without 3, so only the source's retained tail has it.
 #[test]
-#[should_panic(expected = "no copy ends")]
 fn a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver() {
     ends_in_spite_of(dispensable(), |cluster| {
         cluster.kill(3);

@@ -4,18 +4,17 @@ use tessera_model::Timestamp;
 
 use crate::evaluate::recorded_version;
 
-/// Those that were written between two times, up to so many bytes of them.
+/// Those that were written after some time, up to so many bytes of them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Omission {
     pub after: Timestamp,
-    pub through: Timestamp,
     pub bytes: usize,
 }
 
 impl Omission {
     /// Whether a row of this size, which was written at this time, is left out.
     pub fn takes(&mut self, at: Timestamp, bytes: usize) -> bool {
-        let is_taken = self.bytes > 0 && self.after < at && at <= self.through;
+        let is_taken = self.bytes > 0 && self.after < at;
         if is_taken {
             self.bytes = self.bytes.saturating_sub(bytes);
         }

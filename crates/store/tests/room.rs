@@ -113,6 +113,26 @@ fn copy_into_a_gap_after(flushes: u32) {
     assert!(before - margin() < 12 * MIB, "{before}, and then {}", margin());
 }
 
+/// Its neighbours are too small for a compaction to part them unasked.
+#[test]
+fn a_copy_for_which_way_was_made_takes_its_room_only_once() {
+    let ((giver, _giver), (receiver, _receiver)) = (open(u64::MAX), open(DISK_BYTES));
+    let span = |start, end| Span { start: Key::new(start), end: Key::new(end) };
+    receiver.set_edges(&[&span("a", "m"), &span("m", "n"), &span("n", "{")]);
+    put(&receiver, ["a", "z"].map(Key::new), 1);
+    let keys = || (0..24).map(|row| Key::new([b'm', row]));
+    put(&giver, keys(), MIB);
+    let has_room = || {
+        receiver.bulk(BulkWork::Discard(COPY)).unwrap();
+        keys().all(|key| stage(&giver, &receiver, COPY, Span::only(&key)) > 24 * MIB)
+    };
+    assert!(!has_room());
+    receiver.bulk(BulkWork::MakeWay(span("m", "n"))).unwrap();
+    assert!((0..1000).any(|_| has_room()));
+    install(&receiver, COPY, span("m", "n"));
+    assert!(receiver.measure_headroom().unwrap().margin_bytes > 24 * MIB);
+}
+
 #[test]
 fn what_is_being_freed_is_room_for_a_copy() {
     const BYTES: u64 = 1 << 43;

@@ -13,7 +13,7 @@ namespace {
 // This mirrors the type of the same name in edges.rs.
 struct Hooks {
   void* edges;
-  uint64_t table_bytes_min;
+  uint64_t (*table_bytes_min)(void* edges);
   void (*find)(void* edges, const char* key, size_t length, void (*take)(void* to, const char* edge, size_t length),
                void* to);
   void (*release)(void* edges);
@@ -31,7 +31,8 @@ class Partitioner : public SstPartitioner {
     // RocksDB does not ask about the first row of a table.
     const bool divides = request.prev_user_key->compare(edge_) < 0;
     FindEdgeAfter(*request.current_user_key);
-    return divides && request.current_output_file_size >= hooks_.table_bytes_min ? kRequired : kNotRequired;
+    const bool is_large = request.current_output_file_size >= hooks_.table_bytes_min(hooks_.edges);
+    return divides && is_large ? kRequired : kNotRequired;
   }
 
   bool CanDoTrivialMove(const Slice&, const Slice&) override { return true; }

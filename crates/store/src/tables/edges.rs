@@ -8,6 +8,7 @@
 use std::ffi::c_void;
 use std::slice;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 
@@ -19,11 +20,16 @@ pub struct Edges {
     /// In order.
     keys: RwLock<Vec<Vec<u8>>>,
     table_bytes_min: u64,
+    cuts_all: AtomicBool,
 }
 
 impl Edges {
     pub fn new(table_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { keys: RwLock::default(), table_bytes_min: table_bytes / TABLE_PARTS })
+        Arc::new(Self {
+            keys: RwLock::default(),
+            table_bytes_min: table_bytes / TABLE_PARTS,
+            cuts_all: AtomicBool::default(),
+        })
     }
 
     pub fn set(&self, mut keys: Vec<Vec<u8>>) {
@@ -31,10 +37,13 @@ impl Edges {
         *self.keys.write() = keys;
     }
 
+    pub fn cut_all(&self, cuts_all: bool) {
+        self.cuts_all.store(cuts_all, Relaxed);
+    }
+
     /// The binding cannot set a partitioner but by name.
     pub fn apply_to(self: &Arc<Self>, mut options: rocksdb::Options) -> rocksdb::Options {
-        let (edges, table_bytes_min) = (Box::new(Context(self.clone())), self.table_bytes_min);
-        let hooks = Hooks { edges, table_bytes_min, find, release };
+        let hooks = Hooks { edges: Box::new(Context(self.clone())), table_bytes_min, find, release };
         // SAFETY: the call only keeps the hooks, and releases them once.
         unsafe { tessera_offer_edges(hooks) };
         options.get_options_from_string("sst_partitioner_factory=offered").expect("it was just offered")
@@ -48,7 +57,7 @@ type Take = unsafe extern "C" fn(*mut c_void, *const u8, usize);
 #[repr(C)]
 struct Hooks {
     edges: Box<Context>,
-    table_bytes_min: u64,
+    table_bytes_min: extern "C" fn(&Context) -> u64,
     find: unsafe extern "C" fn(&Context, *const u8, usize, Take, *mut c_void),
     release: extern "C" fn(Box<Context>),
 }
@@ -71,6 +80,10 @@ unsafe extern "C" fn find(
     let edge = keys.get(keys.partition_point(|edge| **edge <= *key)).map_or(&[][..], |edge| edge);
     // SAFETY: the caller gives a function and the argument that it is meant for.
     unsafe { take(to, edge.as_ptr(), edge.len()) }
+}
+
+extern "C" fn table_bytes_min(Context(edges): &Context) -> u64 {
+    if edges.cuts_all.load(Relaxed) { 0 } else { edges.table_bytes_min }
 }
 
 extern "C" fn release(_: Box<Context>) {}

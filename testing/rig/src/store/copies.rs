@@ -37,7 +37,10 @@ impl Store {
                 self.staged.entry(copy).or_default().tail.extend(tail);
                 Some(staged(copy))
             }
-            BulkWork::Confine(..) | BulkWork::Spare(..) | BulkWork::Checkpoint { .. } => None,
+            BulkWork::MakeWay(_)
+            | BulkWork::Confine(..)
+            | BulkWork::Spare(..)
+            | BulkWork::Checkpoint { .. } => None,
             BulkWork::Seal(copy) => Some(Completion::Sealed(copy, CopyHash::default())),
             BulkWork::Discard(copy) => self.staged.remove(&copy).and(None),
             BulkWork::Spill(..) | BulkWork::Recall(..) => unreachable!("the disk has the backlog"),

@@ -361,12 +361,12 @@ fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     assert!(has_moved(&cluster), "the drain never ends");
 }
 
-/// The writes take four fifths of the link, and their rows lie before, among or beyond the others.
+/// The writes come as shares and as a tail, and take most of the link. Their rows lie before, among or beyond the others.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_the_link() {
     for prefix in ["k0.!", "k0.2z", "k0.z"] {
-        let mut cluster = loaded(|plan| plan.timing.learner = ms(2000));
-        cluster.narrow(4, 330_000);
+        let mut cluster = loaded(|plan| plan.limits.tail_bytes = 1 << 20);
+        cluster.narrow(4, 480_000);
         cluster.destroy(3);
         cluster.propose(1, Change::Drain(NodeId(3)));
         for row in 0.. {
@@ -382,4 +382,21 @@ fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_t
         cluster.run_for(FORGETTING);
         assert!(cluster.stored_rows(4) == cluster.stored_rows(1));
     }
+}
+
+/// Outcomes of version 7 do not say when they were written, so no chunk can leave them out.
+#[test]
+fn a_drain_ends_although_outcomes_without_versions_outgrow_the_rate_limit() {
+    let mut cluster = loaded(|plan| (plan.timing.learner, plan.versions) = (ms(500), Versions::Oldest));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    for row in 0..6000 {
+        let id = Some(RequestId { home: Key::new("k0".repeat(2000)), uuid: cluster.fresh_uuid() });
+        let operations = vec![Operation::Append(Key::new(format!("k0.z{row:04}")), Value::new(","))];
+        cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        cluster.run_for(ms(25));
+        if has_moved(&cluster) {
+            return assert!(cluster.count(Event::CopyAbandoned) > 0);
+        }
+    }
+    panic!("the move never ends");
 }

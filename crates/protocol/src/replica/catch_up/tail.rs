@@ -19,8 +19,6 @@ pub(super) struct Tail {
     bytes_ever: u64,
     /// The most bytes that one transaction has added.
     largest: usize,
-    /// The timestamp of the latest write.
-    latest: Timestamp,
     /// What `bytes_ever` was when the last chunk was asked for.
     bytes_at_last_chunk: u64,
 }
@@ -37,7 +35,6 @@ impl Tail {
         self.bytes += bytes;
         self.largest = self.largest.max(bytes);
         self.bytes_ever += (bytes + writes.iter().map(Self::surplus_bytes).sum::<usize>()) as u64;
-        self.latest = writes.iter().map(|write| write.version.at).fold(self.latest, Ord::max);
         self.writes.push_back(writes);
     }
 
@@ -57,7 +54,7 @@ impl Tail {
     /// written during the last chunk, so the pass gains on the writers, but not so much that it seems to hang.
     pub fn next_omission(&mut self, after: Timestamp, chunk_bytes: usize) -> Omission {
         let written = self.bytes_ever - std::mem::replace(&mut self.bytes_at_last_chunk, self.bytes_ever);
-        Omission { after, through: self.latest, bytes: OMITTED_CHUNKS * chunk_bytes + 2 * written as usize }
+        Omission { after, bytes: OMITTED_CHUNKS * chunk_bytes + 2 * written as usize }
     }
 
     /// The rows keep the window full, so one transaction has to wait however fast the receiver is.

@@ -40,11 +40,17 @@ The checkpoint is a new stored form, written from cluster version 9 on. Each cos
 leaves up to four more tables for the install. A copy that took very many incarnations may therefore slow its node's writes
 until those are compacted, which was not measured. A replica that waits for an operator keeps its draft's room meanwhile.
 
-## What is left
+## A busy range that does without the receiver
 
-A busy range that has a majority without the receiver forgets writes while that restarts, so its copy still begins anew.
-The range serves meanwhile. A cure would have the source keep the tail that it has sent, and was not tried.
-`a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver` is expected to fail.
+Such a range forgets writes while the receiver restarts, so at first its copy still began anew. A source now *retains* its
+tail from each bookmark on, and goes on with it while the receiver is away (`catch_up/retained.rs`). It knows a bookmark again
+by its hash, and the writes since then begin the new tail, in the order in which they were applied. Reading them from the
+backlog was rejected, since any other range may use that up, and its blocks may leave effects out.
+`a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver` was expected to fail, and passes unchanged.
+
+That costs a source up to half of a tail's limit for each of at most eight copies, so 256 MiB by default, for up to six minutes
+after the last bookmark. Its replica does not take the fast path meanwhile. A copy still begins anew if more than that was
+written since its last checkpoint, or if its source has restarted too while the range went on forgetting.
 
 ## Tests
 

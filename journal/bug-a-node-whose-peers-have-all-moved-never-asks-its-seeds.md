@@ -34,3 +34,6 @@ A node that is cut off sends two small questions in each gossip period. No forma
 
 The script, and in `schedules/addresses.rs`, `a_node_that_was_disowned_while_all_its_peers_moved_asks_its_seeds` and
 `two_disowned_nodes_that_hear_each_other_ask_their_seeds_too`.
+
+With all the fixes of addresses, 600 new seeds passed: 200 each from 63200000 with new addresses, from 63300000 with old disks
+too, and from 63400000 with an upgrade during the storm.

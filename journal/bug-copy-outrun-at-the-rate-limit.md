@@ -1,6 +1,6 @@
 # A range that grew faster than the rate limit never moved
 
-This is fixed for the rate limit, and open for a range that grows faster than the disks or the link can copy it.
+This is about the rate limit. A range that grows faster than the disks or the link can copy it [was mended later](bug-a-range-that-outgrows-its-copy-never-moves.md).
 
 **How it showed.** In a script, rows are added beyond a range's last key, as in a ledger, while one of its nodes is drained. Every disk and link is fast.
 At five times the rate limit, each copy was given up, and the next met the same limit. At 1.4 times the limit, the first copy neither ended nor was given up, so nothing raised an alert.

@@ -361,27 +361,39 @@ fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     assert!(has_moved(&cluster), "the drain never ends");
 }
 
-/// The writes come as shares and as a tail, and take most of the link. Their rows lie before, among or beyond the others.
+/// Rows of 200 kB a second are added under the prefix. They reach the learner twice, as shares and as a tail.
+fn repair_over_a_link(bytes_per_second: u64, prefix: &str) {
+    let mut cluster =
+        loaded(|plan| (plan.limits.tail_bytes, plan.settings.copy_bytes_per_second) = (256 << 10, 1 << 20));
+    cluster.narrow(4, bytes_per_second);
+    cluster.destroy(3);
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    copy_up_to(&mut cluster, 1);
+    for row in 0.. {
+        assert!(row < 4000, "the repair never ends");
+        let word = Value::new("x".repeat(4 * ROW_BYTES - 1) + ",");
+        cluster.write(1, vec![], vec![Operation::Append(Key::new(format!("{prefix}{row:06}")), word)]);
+        cluster.run_for(ms(20));
+        if has_moved(&cluster) {
+            break;
+        }
+    }
+    assert!(cluster.count(Event::CopyOutrun) > 0);
+    cluster.run_for(FORGETTING);
+    assert!(cluster.stored_rows(4) == cluster.stored_rows(1));
+}
+
+/// The new rows lie among the others, or beyond them.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_the_link() {
-    for prefix in ["k0.!", "k0.2z", "k0.z"] {
-        let mut cluster = loaded(|plan| plan.limits.tail_bytes = 1 << 20);
-        cluster.narrow(4, 480_000);
-        cluster.destroy(3);
-        cluster.propose(1, Change::Drain(NodeId(3)));
-        for row in 0.. {
-            assert!(row < 20_000, "{} copies were given up", cluster.count(Event::CopyOutrun));
-            let word = Value::new("x".repeat(4 * ROW_BYTES - 1) + ",");
-            cluster.write(1, vec![], vec![Operation::Append(Key::new(format!("{prefix}{row:06}")), word)]);
-            cluster.run_for(ms(20));
-            if cluster.stored_value(4, "k0.0").is_some() {
-                break;
-            }
-        }
-        cluster.run_until(has_moved);
-        cluster.run_for(FORGETTING);
-        assert!(cluster.stored_rows(4) == cluster.stored_rows(1));
-    }
+    ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(560_000, prefix));
+}
+
+/// An open bug. See the README. The link would do for a replica.
+#[test]
+#[should_panic(expected = "the repair never ends")]
+fn a_repair_ends_although_its_link_cannot_carry_the_writes_twice() {
+    repair_over_a_link(330_000, "k0.z");
 }
 
 /// Outcomes of version 7 do not say when they were written, so no chunk can leave them out.

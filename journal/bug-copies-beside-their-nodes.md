@@ -22,4 +22,7 @@ once it has been tried out, is moved to another machine while n3 is down, is rig
 are the same, so any cure that spares the wait in the first loses the write in the second. On real processes this one did, and `a_folder_stays_in_doubt_if_its_copy_was_tried_out_beside_it_and_then_moved` in `moved_folders.rs` now holds that
 the folder waits. A copy that never ran on the first machine, or had other anchors there, leaves [no such protection](bug-what-no-anchor-can-close.md).
 
+A second cure was built later. The anchor stayed good for the first folder through any number of starts that no peer had heard, and an old copy never wrote to it. In the simulator the node then came back without a wait.
+It was taken out too, since the tried-out copy again leaves no trace, which the same test on real processes showed. To spare only copies that are older than the anchor would not help a node that is down, whose copy is as new as it is.
+
 **Cost.** After a start, a node's first letters to each peer are read one round trip later. Each letter has one more byte.

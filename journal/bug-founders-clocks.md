@@ -18,3 +18,8 @@ A second reader found no fault in the fix, and added `a_horizon_that_is_ahead_of
 
 **What is left.** If the machine that runs `tessera init` has the same error, as it has when it is one of the founders, no clock in sight is right. The reproduction shows that with `OPERATOR=wrong`, and is expected to fail.
 No outcome expires early then: a horizon that is ahead stands still until the clocks have reached it.
+
+**A later attempt.** A young cluster was let date itself anew: until the horizon's first step was due, which is 5.6 minutes by default, it followed any large jump of all clocks. No outcome has been dropped by then, so nothing could pay twice.
+In the simulator the horizon did follow, and each direction broke promise 4. Forward, the simulator's monitor found the horizon ahead of a payment that was seconds old. Backward, an id that had been refused as expired was no longer refused,
+although its client had been told that it never runs. `a_jump_of_all_clocks_just_after_the_founding_expires_nothing` and `an_expired_id_does_not_run_when_all_clocks_go_back_just_after_the_founding` in `clocks.rs` hold both.
+To the nodes, these two stories are the same as founders whose clocks are put right. So the choice is between a wrong answer and founding an empty cluster again, and the attempt was dropped.

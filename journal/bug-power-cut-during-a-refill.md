@@ -28,3 +28,14 @@ X, P and H have the same disks and memories in both runs, since L never saw H's 
 Asking for an operator's word before L returns would not help, since that word would be true. If H is only killed, its anchor could show that L has not run on the same machine, but not that it has not run on another at the same address.
 
 So there are three choices: a range that never answers again, a lost write, or this wait. The wait is the only one that an operator can undo, with `tessera node trust --rebooted`. It does not arise for a disk that was given up with `tessera node disown --force`.
+
+## Holding the lost member back
+
+[The other way](bug-one-address-two-machines.md#the-other-way) was tried in the simulator, without its second and third steps. A lost member suspected its disk at each new or renewed right to rejoin, and made that an unproven start, which every node passes on.
+A rebooted replica did without it if the heir's start that its map named had met it, and no such unproven start was news.
+
+That ended the wait in four of the five scripts that are expected to fail, all but the power cut of all machines. But the first folder could no longer vote beside a dead disk, and some fifteen scripts of R18 and R19 failed,
+among them `the_right_folder_takes_its_place_again_after_a_second_disk_has_died`. So it only moved the wait.
+
+The second step, in which the lost member looks for the heir's anchor, would win most of those back. It was not built. The voters must also keep, through their own restarts, whether a return belongs to the present right or to an earlier one,
+which the trial left out, and no seed moves an address between two machines, so a mistake there would lose a write unseen.

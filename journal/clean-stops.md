@@ -118,3 +118,16 @@ All the others, or a majority, stopped cleanly once or twice, in any order, some
 
 That wait cannot be removed whole. A start that has its anchor, and reaches neither the system range nor one fellow, cannot know that no snapshot will later use the token beside just that fellow.
 It could be narrowed: a token could name a node that was already dead at the stop, and allow every start to go without that one and no other. That does nothing for a node that dies during the stop, and is one more rule, so it was not built.
+
+## A token that names the dead node
+
+In a cluster of three, a planned reboot beside a dead node still needs a word. `a_planned_reboot_beside_a_dead_node_of_three_needs_no_word` shows that, and is expected to fail. The narrowing above was later built in the simulator, in two forms.
+In both, a token named the node that was down at the stop, and proved the disk in every range, without being used, to a start that had heard all the other voters. Both ended the wait.
+
+| form | what failed |
+|---|---|
+| A start from such a token may go without the named node and no other. | The named node returned, and the third was cut off. The node that had stopped came back with its anchor and waited, although a majority was up and no machine had rebooted. |
+| It may also go on as it does today. | That start committed with the named node. The snapshot from the stop then went on with the third, and the write was lost. |
+
+`a_clean_restart_among_three_goes_on_with_either_fellow_and_its_snapshot_loses_nothing` plays both. There is no third form. At the end of that story X and P have the same disks and packets as after a planned reboot, so either the reboot
+waits, or the restart before it does. Restarts are the more common, and every upgrade makes them, so the wait stays where it was.

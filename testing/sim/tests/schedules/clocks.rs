@@ -126,6 +126,30 @@ fn a_jump_of_all_clocks_expires_nothing_whichever_way_it_goes() {
     }
 }
 
+/// To the nodes, this is the same as founders whose clocks were behind and are put right.
+#[test]
+fn a_jump_of_all_clocks_just_after_the_founding_expires_nothing() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let payment = pay(&mut cluster, 1, &["k0"]);
+    set_clocks(&mut cluster, 1..=OPERATOR, TWO_DAYS_MS);
+    keep_busy(&mut cluster, 1, "k0b", ms(20_000));
+    assert!(
+        matches!(ask(&mut cluster, 3, &payment), Ok(Answer::Recorded(_))),
+        "an outcome has expired early"
+    );
+}
+
+/// And this is the same as founders whose clocks were ahead.
+#[test]
+fn an_expired_id_does_not_run_when_all_clocks_go_back_just_after_the_founding() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let (_, payment) = payment_from(&mut cluster, -TWO_DAYS_MS, "1,");
+    assert_eq!(ask(&mut cluster, 1, &payment), Err(Failure::IdExpired));
+    set_clocks(&mut cluster, 1..=OPERATOR, -TWO_DAYS_MS);
+    cluster.run_for(ms(20_000));
+    assert_eq!(ask(&mut cluster, 1, &payment), Err(Failure::IdExpired));
+}
+
 #[test]
 fn the_horizon_and_the_timestamps_return_to_the_clocks_once_those_are_right() {
     let mut cluster = forgetful(&[&[1, 2, 3]]);
@@ -168,7 +192,7 @@ fn a_jump_of_every_clock_source_expires_nothing() {
 
 /// An append to `k0`, from a client whose clock is ahead.
 fn payment_from(cluster: &mut Script, ahead_ms: i64, word: &str) -> (RequestId, Request) {
-    let uuid = u128::from_be_bytes(cluster.fresh_uuid().0) + ((ahead_ms as u128) << 80);
+    let uuid = u128::from_be_bytes(cluster.fresh_uuid().0).wrapping_add_signed(i128::from(ahead_ms) << 80);
     let id = RequestId { home: Key::new("k0"), uuid: Uuid(uuid.to_be_bytes()) };
     let operations = vec![Operation::Append(Key::new("k0"), Value::new(word))];
     (id.clone(), Request::Transact(Transaction { id: Some(id), guards: vec![], operations }))

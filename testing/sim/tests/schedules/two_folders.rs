@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessera_map::{Change, Step};
 use tessera_model::Key;
 use tessera_protocol::disk::Headroom;
+use tessera_protocol::message::ToProposer;
 
 use super::rejoin_rights::{
     is_refused, run_to_stage, start_on_the_other_folder, stray, three_nodes, unattended_with_anchors,
@@ -227,7 +228,7 @@ fn a_handover_ends_whenever_the_first_folder_comes_back() {
     }
 }
 
-/// The first folder and 3 know nothing of the handover, and are a majority of the old set. The replacement and 2 are one of the new.
+/// The first folder and one node know nothing of the handover, and are a majority of the old set. The others are one of the new.
 #[test]
 fn the_new_set_of_a_handover_changes_nothing_until_the_old_set_is_closed() {
     let mut cluster = as_the_system_range_changes_folders();
@@ -237,8 +238,13 @@ fn the_new_set_of_a_handover_changes_nothing_until_the_old_set_is_closed() {
     cluster.kill(unaware);
     cluster.run_for(ms(1000));
     assert!(knows(&cluster, 1) && knows(&cluster, aware));
+    let new = cluster.map().system_range().current[0].id;
+    let votes = cluster.hold_messages(move |_, message| {
+        matches!(message, Message::Proposer(id, ToProposer::Vote(_)) if id.generation == new)
+    });
     cluster.propose(aware, Change::Split(Key::new("m")));
     cluster.run_for(ms(5000));
+    assert!(cluster.held(votes).is_empty());
     assert_eq!(cluster.map().epoch(), epoch);
     cluster.finish();
 }

@@ -173,6 +173,9 @@ fn a_range_that_is_resumed_leaves_a_gap() {
     [1, 3].into_iter().for_each(|machine| cluster.expect_to_differ(machine));
     cluster.overrule(3, Overrule::Resume(RangeId(1)));
     let resumed_at = cluster.true_time();
+    // That dispute stops the logs, so it must not come before their first mark.
+    cluster.pause(2, TICK * 2);
     cluster.run_for(TICK * 10);
-    assert!(matches!(&cluster.archive_gaps()[..], [gap] if gap.times.contains(&resumed_at)));
+    let gaps = cluster.archive_gaps();
+    assert!(matches!(&gaps[..], [gap] if gap.times.contains(&resumed_at)), "{gaps:?}");
 }

@@ -31,7 +31,7 @@ Every read of the hot balance failed, as it must, and so did 7% of the statement
 
 ## Why exact adds were left
 
-T is committed, waits at x behind the doubt, and holds y. A later exact add to y must return a sum, which depends on T's verdict. So y can go on only if T is undone. We worked through these ways, and built none.
+T is committed, waits at x behind the doubt, and holds y. A later exact add to y must return a sum, which depends on T's verdict. So y can go on only if T is undone. We worked through these ways, and built the last.
 
 | way | why not |
 |---|---|
@@ -39,3 +39,25 @@ T is committed, waits at x behind the doubt, and holds y. A later exact add to y
 | A quorum of x withdraws T, as it does a read | The third replica may hear of the doubt's end first, and apply T on its own part. A read has no such effect. Only a round of confirmation before *every* write is applied would prevent that. |
 | All replicas of x withdraw T | That is safe, but needs a new durable promise, and fails if one of them is down. The outage that left the doubt has often taken one. |
 | No vote for T while an attempt across ranges is ahead of it | It costs every busy exact key a round trip for each attempt, at all times. |
+
+## An attempt that failed
+
+[The patch](hot-account-in-doubt.patch) extends the [withheld votes of bundles](bug-a-transfer-in-doubt-freezes-the-accounts-of-its-neighbours-in-a-batch.md) to every write with several keys.
+T's coordinator gets no vote while an attempt over other ranges stands ahead of T, or one that itself waits for such an attempt. After half a second T is refused. It is then still undecided, so no new rule of safety is needed.
+
+**That ends the spread, but a healthy cluster then refuses transfers,** since those of a hot key take a round trip each. So we also gave it a depth: a vote is told at once if the queue is moving, and so many attempts over different ranges are ahead.
+But a busy key is at that depth when the fault comes, and a few transfers are enough to spread the doubt.
+
+| | without it | depth 4 | depth 8 | no limit |
+|---|--:|--:|--:|--:|
+| the script: other transfers that commit in the outage | 38, 40% | 56 to 93%, 7 runs | | 100%, 6 runs |
+| the same, before the fault | 100% | 94 to 100% | | 92 to 97% |
+| the rig with no fault, 150,000 exact Zipf transfers a second: failed | 0% | 0.9% | 24% | |
+| their median, ms | 11 | 42 | 99 | |
+| the same with 40,000, of which a merchant takes half: failed | 0% | 8.7% | 24% | |
+
+The script had four cores of a busy machine. The rig had six nodes and eight ranges, in single runs. An earlier form, which refused after 20 ms and had no limit, failed 26% and 54% there.
+Failures at all times are worse than failures during an outage, so the patch was not kept.
+
+Withdrawal by all replicas was not built. The script's two dead nodes also hold replicas of the healthy ranges, which is just where that way fails.
+Not tried: a guard with no limit that a range turns off for some seconds when it cannot keep up. It would protect only clusters that are lightly loaded.

@@ -36,7 +36,7 @@ fn put(store: &Store, keys: impl IntoIterator<Item = Key>, bytes: u64) {
 
 /// Returns the room that the receiver has left.
 fn stage(giver: &Store, receiver: &Store, copy: CopyId, span: Span) -> u64 {
-    let read = ReadWork::Chunk { copy, span, cursor: None, bytes: 2 * MIB as usize };
+    let read = ReadWork::Chunk { copy, span, cursor: None, bytes: 2 * MIB as usize, omission: None };
     let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
     let staged = receiver.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
     let Some(Completion::Staged { room_bytes, .. }) = staged else { panic!("it staged a chunk") };
@@ -113,6 +113,26 @@ fn copy_into_a_gap_after(flushes: u32) {
     assert!(before - margin() < 12 * MIB, "{before}, and then {}", margin());
 }
 
+/// Its neighbours are too small for a compaction to part them unasked.
+#[test]
+fn a_copy_for_which_way_was_made_takes_its_room_only_once() {
+    let ((giver, _giver), (receiver, _receiver)) = (open(u64::MAX), open(DISK_BYTES));
+    let span = |start, end| Span { start: Key::new(start), end: Key::new(end) };
+    receiver.set_edges(&[&span("a", "m"), &span("m", "n"), &span("n", "{")]);
+    put(&receiver, ["a", "z"].map(Key::new), 1);
+    let keys = || (0..24).map(|row| Key::new([b'm', row]));
+    put(&giver, keys(), MIB);
+    let has_room = || {
+        receiver.bulk(BulkWork::Discard(COPY)).unwrap();
+        keys().all(|key| stage(&giver, &receiver, COPY, Span::only(&key)) > 24 * MIB)
+    };
+    assert!(!has_room());
+    receiver.bulk(BulkWork::MakeWay(span("m", "n"))).unwrap();
+    assert!((0..1000).any(|_| has_room()));
+    install(&receiver, COPY, span("m", "n"));
+    assert!(receiver.measure_headroom().unwrap().margin_bytes > 24 * MIB);
+}
+
 #[test]
 fn what_is_being_freed_is_room_for_a_copy() {
     const BYTES: u64 = 1 << 43;
@@ -135,7 +155,8 @@ fn a_copy_is_reckoned_by_what_it_takes_of_the_disk() {
     for row in 0..80 {
         put(&giver, [key(b'm', row)], MIB);
         let span = Span { start: key(b'm', row), end: Key::new("n") };
-        let read = ReadWork::Chunk { copy: COPY, span, cursor: None, bytes: 2 * MIB as usize };
+        let read =
+            ReadWork::Chunk { copy: COPY, span, cursor: None, bytes: 2 * MIB as usize, omission: None };
         let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else {
             panic!("it asked for a chunk")
         };

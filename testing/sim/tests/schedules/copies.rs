@@ -347,9 +347,8 @@ fn a_drain_from_slow_disks_ends_beside_overwrites_although_the_size_of_its_range
     panic!("{} copies were given up", cluster.count(Event::CopyOutrun));
 }
 
-/// An open bug. See the README. The learner takes every write, and so would do as a replica.
+/// The learner takes every write, and so would do as a replica.
 #[test]
-#[should_panic(expected = "the drain never ends")]
 fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
@@ -360,4 +359,56 @@ fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     }
     assert!(cluster.count(Event::CopyOutrun) > 0);
     assert!(has_moved(&cluster), "the drain never ends");
+}
+
+/// Rows of 200 kB a second are added under the prefix. They reach the learner twice, as shares and as a tail.
+fn repair_over_a_link(bytes_per_second: u64, prefix: &str) {
+    let mut cluster =
+        loaded(|plan| (plan.limits.tail_bytes, plan.settings.copy_bytes_per_second) = (256 << 10, 1 << 20));
+    cluster.narrow(4, bytes_per_second);
+    cluster.destroy(3);
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    copy_up_to(&mut cluster, 1);
+    for row in 0.. {
+        assert!(row < 4000, "the repair never ends");
+        let word = Value::new("x".repeat(4 * ROW_BYTES - 1) + ",");
+        cluster.write(1, vec![], vec![Operation::Append(Key::new(format!("{prefix}{row:06}")), word)]);
+        cluster.run_for(ms(20));
+        if has_moved(&cluster) {
+            break;
+        }
+    }
+    assert!(cluster.count(Event::CopyOutrun) > 0);
+    cluster.run_for(FORGETTING);
+    assert!(cluster.stored_rows(4) == cluster.stored_rows(1));
+}
+
+/// The new rows lie among the others, or beyond them.
+#[test]
+fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_the_link() {
+    ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(560_000, prefix));
+}
+
+/// An open bug. See the README. The link would do for a replica.
+#[test]
+#[should_panic(expected = "the repair never ends")]
+fn a_repair_ends_although_its_link_cannot_carry_the_writes_twice() {
+    repair_over_a_link(330_000, "k0.z");
+}
+
+/// Outcomes of version 7 do not say when they were written, so no chunk can leave them out.
+#[test]
+fn a_drain_ends_although_outcomes_without_versions_outgrow_the_rate_limit() {
+    let mut cluster = loaded(|plan| (plan.timing.learner, plan.versions) = (ms(500), Versions::Oldest));
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    for row in 0..6000 {
+        let id = Some(RequestId { home: Key::new("k0".repeat(2000)), uuid: cluster.fresh_uuid() });
+        let operations = vec![Operation::Append(Key::new(format!("k0.z{row:04}")), Value::new(","))];
+        cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        cluster.run_for(ms(25));
+        if has_moved(&cluster) {
+            return assert!(cluster.count(Event::CopyAbandoned) > 0);
+        }
+    }
+    panic!("the move never ends");
 }

@@ -21,4 +21,4 @@ It costs each command one call to every node, and 0.75 s while one is frozen. Wi
 
 ## Test
 
-`no_command_judges_by_an_old_map`, and the script of this name. The two waits were found by reading, and have no test.
+`no_command_judges_by_an_old_map`, and the script of this name. The first wait has `a_command_ends_though_no_node_gives_the_map_that_has_its_change`. The second was found by reading, and has no test.

@@ -144,6 +144,11 @@ impl Archive {
         self.bucket.read_bytes.load(Relaxed)
     }
 
+    /// Whether it or one of its clones has deleted an object.
+    pub fn has_deleted(&self) -> bool {
+        self.bucket.has_deleted.load(Relaxed)
+    }
+
     /// What this and its clones are working on.
     pub fn progress(&self) -> &Progress {
         &self.progress

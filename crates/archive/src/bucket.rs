@@ -11,7 +11,7 @@ use std::fs::{DirBuilder, Metadata};
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -45,6 +45,7 @@ pub struct Bucket {
     /// For a read. Requests to S3 have limits of their own.
     patience: Duration,
     pub read_bytes: AtomicU64,
+    pub has_deleted: AtomicBool,
 }
 
 pub struct Listed {
@@ -133,7 +134,7 @@ impl Bucket {
             (Box::new(PrefixStore::new(store, location.path)), secrets)
         };
         let reads = Semaphore::new(READS_MAX);
-        Ok(Self { store, url: location.url, secrets, reads, patience, read_bytes: 0.into() })
+        Ok(Self { store, url: location.url, secrets, reads, patience, read_bytes: 0.into(), has_deleted: false.into() })
     }
 
     pub fn is_folder(&self) -> bool {
@@ -327,7 +328,8 @@ impl Bucket {
         let mut results = self.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
         while let Some(result) = results.next().await {
             match result {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Ok(_) => self.has_deleted.store(true, Ordering::Relaxed),
+                Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(self.failed("", error)),
             }
         }

@@ -182,7 +182,7 @@ impl Restore {
         let plans = plans.await?;
         // An import's horizon is the time on its machine, which may have been behind that of the last payments.
         // Versions that are further ahead than the founders' clocks can be come from a jump, and would expire all new ids.
-        let imported = (self.inherited().is_none() && at <= time::now() + CLOCK_TOLERANCE).then_some(at);
+        let imported = (self.is_import && at <= time::now() + CLOCK_TOLERANCE).then_some(at);
         let horizon = plans.iter().map(|plan| plan.horizon).chain(imported).max().unwrap_or_default();
         if horizon > time::now() + CLOCK_TOLERANCE {
             return Err(Exit::Refused.because(format!(

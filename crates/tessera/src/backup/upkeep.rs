@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tessera_archive::{Checkpoint, Pruned, Verified};
+use tessera_archive::{Checkpoint, NoteKind, Pruned, Verified};
+use tessera_node::LoadError;
 
 use super::newest::held_back;
 use super::{Source, time};
 use crate::common::Common;
+use crate::exit;
 use crate::output::{count, roughly};
 
 pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Result<()> {
@@ -19,6 +21,9 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
         let mut problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
         if problems.is_empty() {
             problems.extend(held_back(archive)?);
+        }
+        if !windows.restorable.is_empty() && archive.notes(NoteKind::Settings)?.is_empty() && !archive.is_import()? {
+            problems.push(LoadError::RevokedUnknown.to_string());
         }
         Ok((windows, problems))
     });
@@ -45,8 +50,14 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
 }
 
 pub async fn prune(source: Source, keep: Duration, common: &Common) -> Result<()> {
-    let Pruned { objects, bytes } =
-        source.read(move |archive, _| Ok(archive.prune_keeping(keep, time::now())?)).await?;
+    let work = source.read(move |archive, _| {
+        let pruned = archive.prune_keeping(keep, time::now());
+        if archive.has_deleted() {
+            exit::note_change();
+        }
+        Ok(pruned?)
+    });
+    let Pruned { objects, bytes } = work.await?;
     common.print(
         json!({"deleted_objects": objects, "deleted_bytes": bytes}),
         format_args!("Deleted {}, with {}.", count(objects as usize, "object"), ByteSize(bytes)),

@@ -1,6 +1,12 @@
 //! Commands whose first address is that of a node that is cut off.
 #![cfg(target_os = "linux")]
 
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
 use tempfile::TempDir;
 use tessera_archive::{Archive, Options};
 use tessera_node::ArchivedSettings;
@@ -96,4 +102,30 @@ fn no_command_judges_by_an_old_map() {
     dev.run(&format!("range merge {middle}")).succeeds();
     dev.run("cert revoke mallory --undo").succeeds();
     dev.run("range merge 99").fails(4, "there is no range 99");
+}
+
+/// The forwarded port passes no request after the change.
+#[test]
+fn a_command_ends_though_no_node_gives_the_map_that_has_its_change() {
+    let (dev, listener) = (Dev::start("--nodes 3 --ranges 1"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, node) = (listener.local_addr().unwrap(), dev.address());
+    let is_closed = Arc::new(AtomicBool::new(false));
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let (mut far, is_closed) = (TcpStream::connect(&node).unwrap(), is_closed.clone());
+            let [mut answers, mut caller] = [&far, &near].map(|end| end.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut answers, &mut caller));
+            thread::spawn(move || -> io::Result<()> {
+                let mut bytes = [0; 1 << 16];
+                while let count @ 1.. = near.read(&mut bytes)?
+                    && !is_closed.fetch_or(bytes[..count].windows(8).any(|it| it == b"boundary"), Relaxed)
+                {
+                    far.write_all(&bytes[..count])?;
+                }
+                Ok(())
+            });
+        }
+    });
+    let line = format!("range split boundary --addr {address}");
+    dialling_only(&dev, &address.port().to_string(), line.split(' ')).wait().fails(5, "see `tessera status`");
 }

@@ -2,9 +2,12 @@
 
 use std::fs;
 
+use tessera_client::{Client, RequestId, Transaction};
+use tokio::runtime::Runtime;
+
 use super::place::{Place, files_under};
 use super::{assert_exports, back_up, health, start};
-use crate::harness::eventually;
+use crate::harness::{Dev, eventually};
 
 #[test]
 fn the_nodes_mend_a_bucket_whose_old_objects_have_expired() {
@@ -68,4 +71,21 @@ fn an_emptied_archive_is_begun_again_with_another_tick() {
     bank.wait_for_transfers(100);
     bank.close();
     assert_exports(&place, &bank, [back_up(&dev, &bank, "now")]);
+}
+
+#[test]
+fn an_archive_that_has_lost_its_settings_does_not_verify_and_still_restores_its_outcomes() {
+    let (place, runtime, dev) = (Place::folder(), Runtime::new().unwrap(), Dev::start("--nodes 3 --ranges 1"));
+    let payment = Transaction::new().add("alice", 1).id(RequestId::new("alice"));
+    let pay = |dev: &Dev| {
+        let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
+        assert!(runtime.block_on(client.transact(payment.clone())).unwrap().is_committed());
+        assert_eq!(dev.run("get alice").succeeds(), "1");
+    };
+    pay(&dev);
+    dev.run(&format!("backup start --to {}", place.url)).succeeds();
+    dev.run("backup stop").succeeds();
+    fs::remove_dir_all(place.path().join("notes/settings")).unwrap();
+    place.run("backup verify").fails(1, "has lost its notes/settings");
+    pay(&Dev::start(&format!("--nodes 3 --restore {}", place.url)));
 }

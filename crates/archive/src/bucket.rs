@@ -134,7 +134,15 @@ impl Bucket {
             (Box::new(PrefixStore::new(store, location.path)), secrets)
         };
         let reads = Semaphore::new(READS_MAX);
-        Ok(Self { store, url: location.url, secrets, reads, patience, read_bytes: 0.into(), has_deleted: false.into() })
+        Ok(Self {
+            store,
+            url: location.url,
+            secrets,
+            reads,
+            patience,
+            read_bytes: 0.into(),
+            has_deleted: false.into(),
+        })
     }
 
     pub fn is_folder(&self) -> bool {

@@ -22,7 +22,10 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
         if problems.is_empty() {
             problems.extend(held_back(archive)?);
         }
-        if !windows.restorable.is_empty() && archive.notes(NoteKind::Settings)?.is_empty() && !archive.is_import()? {
+        if !windows.restorable.is_empty()
+            && archive.notes(NoteKind::Settings)?.is_empty()
+            && !archive.is_import()?
+        {
             problems.push(LoadError::RevokedUnknown.to_string());
         }
         Ok((windows, problems))

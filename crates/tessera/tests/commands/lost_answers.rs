@@ -1,42 +1,26 @@
 //! No exit code says that nothing changed when something has, or may have.
 
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::{fs, thread};
+use std::fs;
+use std::net::{Shutdown, TcpStream};
 
 use tempfile::TempDir;
 
 use crate::folders::{await_status, kill};
 use crate::harness::{Dev, Process, eventually, strings};
+use crate::relay::relay;
 
-/// Returns its address. It ends a connection at the first request that names n2.
-fn relay(to: String) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for mut near in listener.incoming().flatten() {
-            let Ok(mut far) = TcpStream::connect(&to) else { continue };
-            let [mut answers, mut caller] = [&far, &near].map(|end| end.try_clone().unwrap());
-            thread::spawn(move || io::copy(&mut answers, &mut caller));
-            thread::spawn(move || -> io::Result<()> {
-                let mut bytes = [0; 1 << 16];
-                while let count @ 1.. = near.read(&mut bytes)? {
-                    if bytes[..count].windows(4).any(|field| field == b"\x0a\x02n2") {
-                        near.shutdown(Shutdown::Both)?;
-                    }
-                    far.write_all(&bytes[..count])?;
-                }
-                far.shutdown(Shutdown::Write)
-            });
-        }
-    });
-    address
+fn break_at_a_word_for_n2(piece: &[u8], caller: &TcpStream) -> bool {
+    if piece.windows(4).any(|field| field == b"\x0a\x02n2") {
+        _ = caller.shutdown(Shutdown::Both);
+    }
+    true
 }
 
 #[test]
 fn an_operator_s_word_whose_answer_is_lost_is_unknown() {
     let dev = Dev::start("--nodes 3 --ranges 1");
-    let (address, node) = (relay(dev.text("n2", "addr")), dev.node("n2"));
+    let (address, node) =
+        (relay("127.0.0.1:0", dev.text("n2", "addr"), break_at_a_word_for_n2), dev.node("n2"));
     kill(&dev, "n2");
     let mut n2 =
         Process::start(strings(&node["argv"]).into_iter().skip(1).chain(["--client-advertise", &address]));

@@ -1,11 +1,7 @@
 //! Commands whose first address is that of a node that is cut off.
 #![cfg(target_os = "linux")]
 
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
 
 use tempfile::TempDir;
 use tessera_archive::{Archive, Options};
@@ -13,6 +9,7 @@ use tessera_node::ArchivedSettings;
 
 use crate::folders::kill;
 use crate::harness::{Dev, Ended, Process, eventually, free_ports, preload, strings};
+use crate::relay::relay;
 
 fn port(dev: &Dev, name: &str, field: &str) -> String {
     dev.text(name, field).rsplit(':').next().unwrap().into()
@@ -107,25 +104,12 @@ fn no_command_judges_by_an_old_map() {
 /// The forwarded port passes no request after the change.
 #[test]
 fn a_command_ends_though_no_node_gives_the_map_that_has_its_change() {
-    let (dev, listener) = (Dev::start("--nodes 3 --ranges 1"), TcpListener::bind("127.0.0.1:0").unwrap());
-    let (address, node) = (listener.local_addr().unwrap(), dev.address());
-    let is_closed = Arc::new(AtomicBool::new(false));
-    thread::spawn(move || {
-        for mut near in listener.incoming().flatten() {
-            let (mut far, is_closed) = (TcpStream::connect(&node).unwrap(), is_closed.clone());
-            let [mut answers, mut caller] = [&far, &near].map(|end| end.try_clone().unwrap());
-            thread::spawn(move || io::copy(&mut answers, &mut caller));
-            thread::spawn(move || -> io::Result<()> {
-                let mut bytes = [0; 1 << 16];
-                while let count @ 1.. = near.read(&mut bytes)?
-                    && !is_closed.fetch_or(bytes[..count].windows(8).any(|it| it == b"boundary"), Relaxed)
-                {
-                    far.write_all(&bytes[..count])?;
-                }
-                Ok(())
-            });
-        }
+    let (dev, is_closed) = (Dev::start("--nodes 3 --ranges 1"), AtomicBool::new(false));
+    let address = relay("127.0.0.1:0", dev.address(), move |piece, _| {
+        !is_closed.fetch_or(piece.windows(8).any(|it| it == b"boundary"), Relaxed)
     });
     let line = format!("range split boundary --addr {address}");
-    dialling_only(&dev, &address.port().to_string(), line.split(' ')).wait().fails(5, "see `tessera status`");
+    dialling_only(&dev, address.rsplit(':').next().unwrap(), line.split(' '))
+        .wait()
+        .fails(5, "see `tessera status`");
 }

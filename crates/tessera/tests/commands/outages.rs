@@ -1,8 +1,11 @@
 //! What an operator sees and does when several nodes are gone.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use rustix::process::Signal;
 
 use crate::harness::{Dev, Process, eventually, free_ports, strings};
+use crate::relay::relay;
 
 #[test]
 fn status_names_the_ranges_that_have_no_majority() {
@@ -16,14 +19,17 @@ fn status_names_the_ranges_that_have_no_majority() {
 #[test]
 fn status_names_the_ranges_whose_majority_hears_nothing() {
     let dev = Dev::start("--nodes 3 --ranges 1");
-    let _deaf = ["n2", "n3"].map(|name| {
+    static ARE_DEAF: AtomicBool = AtomicBool::new(false);
+    let _nodes = ["n2", "n3"].map(|name| {
         crate::folders::kill(&dev, name);
         let (node, port, peer) =
             (dev.node(name), format!("127.0.0.1:{}", free_ports()), dev.text(name, "peer"));
         let flags = ["--peer-listen", &port, "--peer-advertise", &peer];
+        relay(&peer, port.clone(), |_, _| !ARE_DEAF.load(Relaxed));
         Process::start(strings(&node["argv"]).into_iter().skip(1).chain(flags))
     });
-    eventually("both run", || (!dev.run("status").succeeds().contains("silent")).then_some(()));
+    crate::folders::await_status(&dev, "3 of 3 nodes serving");
+    ARE_DEAF.store(true, Relaxed);
     assert_ne!(dev.run("put key 1").code, Some(0));
     crate::folders::await_status(&dev, "2 WITHOUT A MAJORITY");
 }

@@ -75,7 +75,8 @@ fn an_emptied_archive_is_begun_again_with_another_tick() {
 
 #[test]
 fn an_archive_that_has_lost_its_settings_does_not_verify_and_still_restores_its_outcomes() {
-    let (place, runtime, dev) = (Place::folder(), Runtime::new().unwrap(), Dev::start("--nodes 3 --ranges 1"));
+    let (place, runtime, dev) =
+        (Place::folder(), Runtime::new().unwrap(), Dev::start("--nodes 3 --ranges 1"));
     let payment = Transaction::new().add("alice", 1).id(RequestId::new("alice"));
     let pay = |dev: &Dev| {
         let client = runtime.block_on(Client::connect([dev.address()])).unwrap();

@@ -1065,6 +1065,7 @@ type ReportResponse struct {
 	Archive           *ArchiveReport         `protobuf:"bytes,90,opt,name=archive,proto3" json:"archive,omitempty"`
 	Waiting           map[string]uint64      `protobuf:"bytes,100,rep,name=waiting,proto3" json:"waiting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	HotKeys           []*HotKey              `protobuf:"bytes,101,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	UnlistedAddresses []string               `protobuf:"bytes,120,rep,name=unlisted_addresses,json=unlistedAddresses,proto3" json:"unlisted_addresses,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1305,6 +1306,13 @@ func (x *ReportResponse) GetWaiting() map[string]uint64 {
 func (x *ReportResponse) GetHotKeys() []*HotKey {
 	if x != nil {
 		return x.HotKeys
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetUnlistedAddresses() []string {
+	if x != nil {
+		return x.UnlistedAddresses
 	}
 	return nil
 }
@@ -5221,7 +5229,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\"%\n" +
 	"\rReportRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xa4\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xd3\n" +
 	"\n" +
 	"\x0eReportResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -5255,7 +5263,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\bheadroom\x18\x1e \x01(\tR\bheadroom\x123\n" +
 	"\aarchive\x18Z \x01(\v2\x19.tessera.v1.ArchiveReportR\aarchive\x12A\n" +
 	"\awaiting\x18d \x03(\v2'.tessera.v1.ReportResponse.WaitingEntryR\awaiting\x12-\n" +
-	"\bhot_keys\x18e \x03(\v2\x12.tessera.v1.HotKeyR\ahotKeys\x1a;\n" +
+	"\bhot_keys\x18e \x03(\v2\x12.tessera.v1.HotKeyR\ahotKeys\x12-\n" +
+	"\x12unlisted_addresses\x18x \x03(\tR\x11unlistedAddresses\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +

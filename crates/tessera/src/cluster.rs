@@ -3,7 +3,7 @@
 //! Any node will do, and any may be dead or frozen, so every call has a short limit and a command
 //! that waits carries on through another node. A member that cannot be dialled, as from outside a load balancer,
 //! is reached through one of the nodes that the operator has named. One whose new address the map has yet to get is reached
-//! there if the operator names it.
+//! there if the operator or a peer names it.
 
 mod currency;
 
@@ -367,22 +367,25 @@ impl Cluster {
             namesake(member).is_none_or(|it| it.profile.client_address != member.profile.client_address)
         });
         let members: Vec<_> = self.present().chain(unreplaced).filter(|member| wanted(member.id)).collect();
-        let mut addresses = Vec::from_iter(members.iter().map(|member| &*member.profile.client_address));
+        let mut addresses =
+            Vec::from_iter(members.iter().map(|member| member.profile.client_address.to_string()));
         let report = async |admin: &mut Admin| admin.report(pb::ReportRequest { brief: false }).await;
         let mut answers = ask_each(&addresses, limit, report).await;
         let is_in_place = |(member, answer): (&&Member, &Result<pb::ReportResponse, Status>)| {
             answer.as_ref().is_ok_and(|report| report.name == member.profile.name)
         };
+        let mut leads = BTreeSet::new();
         if !members.iter().zip(&answers).all(is_in_place) {
-            let unasked =
-                Vec::from_iter(self.seeds.iter().map(String::as_str).filter(|it| !addresses.contains(it)));
-            answers.extend(ask_each(&unasked, limit, report).await);
-            addresses.extend(unasked);
+            leads.extend(self.seeds.iter().cloned());
+            // A seed's report may give a further lead.
+            for _ in 0..2 {
+                leads.extend(answers.iter().flatten().flat_map(|it| it.unlisted_addresses.clone()));
+                let unasked = Vec::from_iter(leads.iter().filter(|it| !addresses.contains(it)).cloned());
+                answers.extend(ask_each(&unasked, limit, report).await);
+                addresses.extend(unasked);
+            }
         }
-        let named = addresses
-            .into_iter()
-            .zip(&answers)
-            .filter(|(address, _)| self.seeds.iter().any(|it| it == address));
+        let named = addresses.into_iter().zip(&answers).filter(|(address, _)| leads.contains(address));
         let named = Vec::from_iter(
             named.filter_map(|(address, answer)| Some((address, answer.as_ref().ok()?.clone()))),
         );
@@ -420,7 +423,7 @@ impl Cluster {
                 && wanted(member.id)
                 && !reports.contains_key(&member.id)
             {
-                self.moved.lock().expect("nothing panics under it").insert(member.id, address.into());
+                self.moved.lock().expect("nothing panics under it").insert(member.id, address);
                 strangers.remove(&member.id);
                 reports.insert(member.id, report);
             }

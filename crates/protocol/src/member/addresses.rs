@@ -12,6 +12,7 @@ use tessera_model::{ClusterId, IncarnationId, Instant, NodeId};
 
 use crate::context::Context;
 use crate::format::envelope::{Contents, Packet};
+use crate::format::message::Message;
 use crate::{Config, Envelope, Exit, HashMap};
 
 #[derive(Default)]
@@ -86,6 +87,15 @@ impl Addresses {
                 client_address: self.client.clone(),
             }
         })
+    }
+
+    /// The correction may wait for an operator, who must be able to find this node meanwhile.
+    pub fn tell_client_address(&self, context: &mut Context, peers: &[NodeId]) {
+        if listed(context).client_address != self.client && context.map.version() >= ClusterVersion::V9 {
+            peers
+                .iter()
+                .for_each(|&peer| context.send(peer, Message::ServesAt(Box::new(self.client.clone()))));
+        }
     }
 
     /// Once in each gossip period. Whoever is at a peer's former address may be a member too.
@@ -209,6 +219,15 @@ fn misses_most(context: &Context, peers: &[NodeId]) -> bool {
 fn moved_too_early(context: &Context) -> Exit {
     let Profile { name, client_address, .. } = listed(context);
     Exit::MovedTooEarly(format!("{name} at {client_address}"))
+}
+
+/// The client addresses that peers have told, and that the map lacks.
+pub(super) fn unlisted(context: &Context) -> Vec<Address> {
+    let told = context.node.links.iter().filter_map(|(node, link)| {
+        let address = link.session.client_address.as_deref()?;
+        (context.map.member(node)?.profile.client_address != *address).then(|| address.clone())
+    });
+    told.collect()
 }
 
 fn listed(context: &Context) -> &Profile {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tessera_map::Address;
 use tessera_model::{Epoch, IncarnationId, Instant, Position};
 
 use crate::format::envelope::Packet;
@@ -34,6 +35,8 @@ pub(crate) struct Session {
     pub lacks_removal_secrets: bool,
     /// Nor was its map the one that this node had in that epoch.
     pub is_astray: bool,
+    /// Where it has said that it takes calls, if the map did not have that.
+    pub client_address: Option<Box<Address>>,
 }
 
 impl Session {

@@ -108,13 +108,16 @@ fn a_node_that_reboots_to_a_new_address_beside_a_dead_one_can_be_trusted_there()
     ["n3", "n2"].into_iter().for_each(|name| crate::folders::kill(&dev, name));
     std::fs::remove_file(anchor).unwrap();
     let _moved = start_at(&dev, "n2", &dev.text("n2", "data_dir"), port, port + 1);
-    let (other, certs) = (dev.text("n1", "addr"), dev.certs("admin"));
+    let certs = dev.certs("admin");
     let ask =
-        |line: &str| tessera(&format!("{line} --addr {other},127.0.0.1:{port} --certs {}", certs.display()));
-    let word = eventually("the alarm names its remedy", || {
-        let status = ask("status").stdout;
-        Some(status[status.find("node trust --rebooted")?..].split_once('`')?.0.to_owned())
+        |line: &str, address: &str| tessera(&format!("{line} --addr {address} --certs {}", certs.display()));
+    let (itself, peer) = (format!("127.0.0.1:{port}"), dev.text("n1", "addr"));
+    let [_, word] = [&itself, &peer].map(|address| {
+        eventually("the alarm names its remedy", || {
+            let status = ask("status", address).stdout;
+            Some(status[status.find("node trust --rebooted")?..].split_once('`')?.0.to_owned())
+        })
     });
-    ask(&word).succeeds();
-    eventually("the key is read", || (ask("get key").code == Some(0)).then_some(()));
+    ask(&word.replace("--rebooted", "n2"), &peer).succeeds();
+    eventually("the key is read", || (ask("get key", &peer).code == Some(0)).then_some(()));
 }

@@ -1,5 +1,6 @@
 //! A start that has only waited is no evidence against the right disk. 1 has two folders, and only 2 meets the old one.
 
+use tessera_model::Answer;
 use tessera_protocol::report::Event;
 
 use super::irreparable::has_both_writes_or_refuses;
@@ -152,4 +153,57 @@ fn a_start_that_went_on_after_it_was_last_seen_idle_is_not_passed_over_without_i
     has_both_writes_or_refuses(&mut cluster);
     assert!(!cluster.report(2).serving);
     cluster.finish();
+}
+
+/// Node 2 is started on either of two disks, amid restarts and cuts. No operator speaks.
+fn slip_at_random(seed: u64) {
+    let mut dice = fastrand::Rng::with_seed(seed);
+    let plan = if dice.bool() { Plan::unattended(3, &[&[1, 2, 3]]) } else { unattended_plan(&[&[1, 2, 3]]) };
+    let mut cluster = Script::with(plan);
+    cluster.commit(1, &["k0"]);
+    cluster.back_up(2);
+    let (mut writes, mut reads) = (vec![], vec![]);
+    for _ in 0..30 {
+        let machine = dice.u32(1..=3);
+        match dice.u32(..12) {
+            0 => cluster.back_up(2),
+            1..=3 => cluster.swap_disks(2),
+            4 => cluster.kill(machine),
+            5 => cluster.stop(machine),
+            6 => cluster.crash(2),
+            7..=9 => {
+                cluster.lift_all();
+                cluster.isolate(&[machine]);
+            }
+            10 => _ = cluster.cut(&[machine], &[machine % 3 + 1]),
+            _ => {
+                cluster.stop(2);
+                cluster.back_up(2);
+            }
+        }
+        (1..=3).for_each(|machine| cluster.start(machine));
+        let is_confirmed = |call: &usize| matches!(cluster.reply(*call), Some(Ok(_)));
+        let confirmed =
+            Vec::from_iter((2..).zip(&writes).filter(|(_, call)| is_confirmed(call)).map(|it| it.0));
+        reads.push((cluster.get(dice.u32(1..=3), &["k0"]), confirmed));
+        writes.push(cluster.append(dice.u32(1..=3), &["k0"]));
+        cluster.run_for(Duration::from_micros(
+            [300, 1000, 3000, 100_000, 2_500_000, 2_500_000][dice.usize(..6)],
+        ));
+    }
+    for (read, confirmed) in reads {
+        if let Some(Ok(Answer::Ran { results, .. })) = cluster.reply(read) {
+            let list = format!(",{}", results[0].entries[0].1.value.escape_ascii());
+            assert!(
+                confirmed.iter().all(|word: &u32| list.contains(&format!(",{word},"))),
+                "{seed} loses a write"
+            );
+        }
+    }
+    assert_eq!(cluster.count(Event::RangeHalted), 0, "{seed} halts a range");
+}
+
+#[test]
+fn random_starts_on_the_wrong_disk_lose_no_write_and_halt_no_range() {
+    (0..100).for_each(slip_at_random);
 }

@@ -11,3 +11,5 @@
 **Cost.** After a slow lookup, one attempt to connect may go to an old address.
 
 **Test.** `test_a_slow_lookup_serves_the_next_connection`, and the script of this name.
+
+**Later.** [The proxy is gone](bug-the-python-client-takes-a-feeds-certificate-for-a-node.md), and gRPC does its own TLS again.

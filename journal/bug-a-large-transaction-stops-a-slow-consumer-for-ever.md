@@ -14,13 +14,13 @@ Rust, Go and Java timed whole messages. Python went by pings, whose answers wait
 
 ## Fix
 
-Rust, Go and Java count the bytes that arrive. Python's gRPC does not show them, so that client doubles its patience
-after each silence, up to 160 s, until a batch with transactions has come.
+Rust, Go and Java count the bytes that arrive. Python turns off the pings by which gRPC sizes its window. Those that
+find a dead server are sent only when no bytes arrive.
 
-## Cost
+## A failed fix
 
-Python fetches part of such a batch several times, and may raise `NotApplied` meanwhile; another loop over the same feed
-goes on. After several silent servers in a row it takes longer to leave the next.
+Python first doubled its patience after each silence, up to 160 s. It fetched part of such a batch several times, and was
+slow to leave a server that really was silent.
 
 ## Test
 

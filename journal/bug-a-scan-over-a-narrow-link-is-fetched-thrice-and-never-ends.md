@@ -14,15 +14,24 @@ the link.
 
 ## Fix
 
-In Rust, as in Go and Java, bytes that arrive show that a node lives, and a call is not hedged while its node is in the
-middle of an answer.
+One rule now holds in all four clients. A call is not sent elsewhere while its request may still be leaving, or while it has a get or a scan and its node is in the middle of an answer, but it waits for at most half its time. The node itself is judged as before, so other calls leave it at once.
 
-Python is **not fixed**, since its gRPC does not show bytes. It can raise `slow` or lower the scan's limit.
+Python's gRPC does not show bytes, but it shows a stream's headers, which a node sends with the answer's first bytes. So
+Python makes such calls as streams. Its gRPC also sent pings to size its window, which waited behind the answer and ended
+the connection after five seconds. Those are turned off.
+
+## Failed fixes
+
+The first fix was for Rust alone, and took arriving bytes for health. That client then
+[never left a node whose answer trickled](bug-the-rust-client-never-leaves-a-node-whose-answer-trickles.md). For Python, counting
+bytes in a proxy within the process was tried. It took a third more CPU for each read, and starved beside busy threads.
 
 ## Cost
 
-A node that dies in the middle of a large answer is left up to a second later.
+A read at a node whose link alone is slow takes up to half its timeout. A node that dies in the middle of a large answer is
+left a second later, or in Python after half the timeout. Python watches eight calls to a node at a time, each on a thread.
+A node that is silent before its answer begins, as on a new connection with a long round trip, is still left, and the copies then share the link.
 
 ## Test
 
-The script, whose story with `CLIENT=python` is an expected failure.
+The script, and `conformance/test_narrow_links.py` for every client.

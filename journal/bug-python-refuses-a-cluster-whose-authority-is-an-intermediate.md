@@ -9,3 +9,5 @@
 **Fix.** The client lets a chain end at any certificate in `ca.crt`. That costs nothing.
 
 **Test.** The script of this name, in `testing/reproductions/clients`.
+
+**Later.** [The proxy is gone](bug-the-python-client-takes-a-feeds-certificate-for-a-node.md), and gRPC does its own TLS again.

@@ -9,3 +9,5 @@
 **Fix.** The dot is kept for the lookup, and left out of the comparison. That costs nothing.
 
 **Test.** The script of this name, in `testing/reproductions/clients`.
+
+**Later.** [The proxy is gone](bug-the-python-client-takes-a-feeds-certificate-for-a-node.md), and gRPC does its own TLS again.

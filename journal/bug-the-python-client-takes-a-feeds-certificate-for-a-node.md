@@ -15,20 +15,24 @@ has no hook for anything else.
 
 ## Fix
 
-gRPC speaks plain HTTP/2 to a proxy within the process, which does the TLS with Python's `ssl`, and checks the role before
-it passes a byte on. The proxy listens on the loopback address, and serves only a caller that has a connection's random
-secret. Feeds take the same way.
+The client first makes a handshake of its own through `ssl`, which verifies the server's certificate and its role. It then
+gives gRPC just that certificate to trust, in place of the authority. So the check holds for every connection that gRPC
+makes. If gRPC meets another certificate, as after a renewal or behind a balancer, the client goes to meet more.
 
 ## Cost
 
-Each connection under TLS has a thread, and its bytes pass through Python. On a busy machine, a read took
-2.8 to 3.2 ms of the client's CPU, where it had taken 2.3 to 2.6 ms.
+Each server takes one more handshake. Behind a balancer, connections fail and are tried again until the client has met
+enough of its nodes, which takes longer the more there are. A feed makes a few such handshakes whenever it connects.
 
-## Fixes that were not taken
+## A failed fix
 
-A handshake beforehand through `ssl` says nothing of the connection that gRPC makes afterwards. Pinning the certificate
-that it showed would, but fails behind a balancer. A name that only nodes' certificates have would need all of them to
-be issued anew.
+At first gRPC spoke plain HTTP/2 to a proxy within the process, which did the TLS and checked the role. That replaced a
+mature stack with 200 lines, and independent tests found eight things that the old one had done and the new one did not:
+intermediate authorities, names that end in a dot, underscores under wildcards, slow lookups, failed lookups, renewals that
+are half done, hundreds of connections within the limit on open files, and scans beside busy threads. Three were mended
+one by one. The last two came from the design, so it was undone. Pinning had been passed over then because of balancers.
+
+A name that only nodes' certificates have would need all of them to be issued anew.
 
 ## Test
 

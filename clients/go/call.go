@@ -29,6 +29,8 @@ type request struct {
 	// Either an encoded TransactRequest, or a call that the stream does not carry.
 	body  []byte
 	unary func(context.Context, *grpc.ClientConn, grpc.CallOption) (any, error)
+	// It has a get or a scan, so its answer may be large.
+	reads bool
 }
 
 // A call sends one request to one node after another, until there is an answer or its time is up.
@@ -138,7 +140,7 @@ func (c *call) sendIfDue(now time.Time) time.Duration {
 		budget, rest = &c.cluster.pace.hedges, c.cluster.options.Slow/3+now.Sub(c.open[0].began)/8
 	}
 	switch {
-	case link == nil:
+	case link == nil, slices.ContainsFunc(c.open, (*sending).isInTransit):
 		return rest
 	case c.free, isStranded && c.failures <= 1 && link.standing().isInReach():
 		budget = nil

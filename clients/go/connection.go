@@ -70,7 +70,7 @@ func (c *connection) run(ctx context.Context) (codes.Code, error) {
 	}
 	defer socket.Close()
 	c.isDialled.Store(true)
-	conn, err := speakGRPC(countedConn{socket, &c.bytes}, c.link.address, c.link.cluster.certs)
+	conn, err := speakGRPC(countedConn{watchedConn{socket, &c.link.arrivals}, &c.bytes}, c.link.address, c.link.cluster.certs)
 	if err != nil {
 		return codes.Unknown, err
 	}

@@ -127,6 +127,12 @@ func follow(ctx context.Context, addresses []string, options FeedOptions, take f
 func receiveFeed(ctx context.Context, address string, certs *certificates, request *pb.FollowRequest, take func(*pb.FeedBatch) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	// The lookup and the dialling have their own time limits.
+	socket, err := dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
 	var bytes atomic.Int64
 	silence := time.NewTicker(feedSilenceMax)
 	defer silence.Stop()
@@ -141,11 +147,6 @@ func receiveFeed(ctx context.Context, address string, certs *certificates, reque
 			}
 		}
 	}()
-	socket, err := dial(ctx, address)
-	if err != nil {
-		return err
-	}
-	defer socket.Close()
 	conn, err := speakGRPC(countedConn{socket, &bytes}, address, certs)
 	if err != nil {
 		return err

@@ -17,6 +17,8 @@ const (
 	probeTimeout = 500 * time.Millisecond
 	// A distrusted link is probed for so long after a call would have used it.
 	interestMax = time.Second
+	// A request is given time to leave at this rate, since the system's buffers hide how far it has come.
+	slowBytesPerMillisecond = 256
 )
 
 // A sending is one request on its way to one node.
@@ -46,6 +48,13 @@ func (s *sending) end(answer any, failure *failure) {
 	s.news.raise()
 }
 
+// isInTransit reports that a large request or answer may be on its way, with which a second copy would share
+// a slow link. Half the time is kept for another node, in case only this one's link is slow.
+func (s *sending) isInTransit() bool {
+	waited, leaving := time.Since(s.began), time.Duration(len(s.body)/slowBytesPerMillisecond)*time.Millisecond
+	return (waited < leaving || s.reads && s.link.arrivals.isUnfinished()) && waited < time.Until(s.deadline)
+}
+
 type linkName struct {
 	address string
 	// Tells the links to a balancer apart.
@@ -58,7 +67,8 @@ type link struct {
 	cluster *cluster
 	address string
 	// The home key of a call that would have used the link since the last tick, had it been trusted.
-	wanted atomic.Pointer[string]
+	wanted   atomic.Pointer[string]
+	arrivals arrivals
 
 	mu         sync.Mutex
 	health     health
@@ -142,6 +152,7 @@ func (l *link) drain(write func(*sending) bool) {
 }
 
 func (l *link) receive(batch *pb.ResponseBatch) {
+	l.arrivals.finish()
 	if batch.Epoch > l.cluster.routing.Load().epoch {
 		l.cluster.hint(l)
 	}
@@ -159,6 +170,9 @@ func (l *link) receive(batch *pb.ResponseBatch) {
 
 // receiveUnary does not count a map as a sign of health, since a node that is cut off has one too.
 func (l *link) receiveUnary(s *sending, answer any, failed *failure) {
+	if failed == nil {
+		l.arrivals.finish()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if failed == nil && s.informants == nil {
@@ -219,9 +233,18 @@ func (l *link) tick() {
 		l.sendProbe(quiet)
 	}
 	// A large message on a slow network looks like silence.
-	if l.health.hasProvedUseless() && l.connection != nil && (l.standing() == shunned || !l.connection.isMoving()) {
+	if l.health.hasProvedUseless() && l.connection != nil && (l.standing() == shunned || !l.isMoving()) {
 		l.connection.hangUp()
 	}
+}
+
+func (l *link) isMoving() bool {
+	for _, s := range l.open {
+		if s.isInTransit() {
+			return true
+		}
+	}
+	return l.connection.isMoving()
 }
 
 // sendProbe sends a read, which also fails on a node that is cut off from its peers. A trusted node need
@@ -229,7 +252,7 @@ func (l *link) tick() {
 func (l *link) sendProbe(quiet time.Duration) {
 	key, now := l.near+probeSuffix, time.Now()
 	read, _ := NewTransaction().Get(key[:min(len(key), keyBytesMax)]).seal()
-	l.probe = &sending{request: &read, began: now, deadline: now.Add(max(probeTimeout, quiet))}
+	l.probe = &sending{request: &read, link: l, began: now, deadline: now.Add(max(probeTimeout, quiet))}
 	l.probe.asksOnlyIfAlive = l.standing() == trusted
 	l.enqueue(l.probe)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,4 +69,20 @@ func TestANameIsReachedThoughItsFirstAddressesAreSilentOrRefuse(t *testing.T) {
 	expect(t, must(dialFirst(t.Context(), []string{"silent", "refuses", "works"}, dial)), working)
 	_, err := dialFirst(t.Context(), []string{"refuses", "refuses"}, dial)
 	expect(t, err, refused)
+}
+
+// No name server answers in these tests. Until this time it does not even refuse.
+var nameServerSilentUntil atomic.Int64
+
+func init() {
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		time.Sleep(time.Until(time.Unix(0, nameServerSilentUntil.Load())))
+		return nil, errors.New("the lookup was awaited")
+	}}
+}
+
+func TestAFeedOutlastsASlowLookup(t *testing.T) {
+	nameServerSilentUntil.Store(time.Now().Add(feedSilenceMax + time.Second).UnixNano())
+	err := receiveFeed(t.Context(), "feed.tessera.test:7400", nil, nil, nil)
+	expect(t, strings.Contains(err.Error(), "the lookup was awaited"), true)
 }

@@ -31,8 +31,8 @@ type Transaction struct {
 	held  *atomic.Int64
 	count int64
 	// The first key that is written, or else the first that is read.
-	home               string
-	writes, hasPremise bool
+	home                      string
+	reads, writes, hasPremise bool
 }
 
 // NewTransaction returns an empty transaction.
@@ -100,12 +100,14 @@ func (t *Transaction) Premise(key string, version Version) *Transaction {
 
 // Get reads a key.
 func (t *Transaction) Get(key string) *Transaction {
+	t.reads = true
 	return t.operation(1, key)
 }
 
 // Scan reads one page of a span.
 func (t *Transaction) Scan(scan Scan) *Transaction {
 	limit, reverse := min(max(0, cmp.Or(scan.Limit, usualScanLimit)), math.MaxInt32), protowire.EncodeBool(scan.Reverse)
+	t.reads = true
 	return t.operation(2, scan.Start, data(2, []byte(scan.End)), integer(3, uint64(limit)), integer(4, reverse))
 }
 
@@ -173,7 +175,7 @@ func (t *Transaction) claim() []byte {
 
 // seal makes the bytes that every sending of one call carries.
 func (t *Transaction) seal() (request, error) {
-	sealed := request{id: t.id, inDoubt: t.id != nil, home: t.home, body: t.steps}
+	sealed := request{id: t.id, inDoubt: t.id != nil, home: t.home, body: t.steps, reads: t.reads}
 	if t.id == nil && t.writes {
 		sealed.id = new(NewID(t.home))
 	} else if t.id != nil && !t.writes && !t.hasPremise {

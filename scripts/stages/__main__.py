@@ -18,6 +18,12 @@ MAVEN = 'mvn --batch-mode --offline --file clients/java -Dmaven.repo.local="$PWD
 CONFORMANCE, JAVA_TESTS = "testing/acceptance/conformance", "testing/acceptance/test_java_client.py"
 SHIPPING = "testing/acceptance/shipping"
 APART = f"--ignore {CONFORMANCE} --ignore {JAVA_TESTS} --ignore {SHIPPING}"
+PYTHON_TESTS = " ".join(
+    f"testing/acceptance/{name}.py"
+    for name in ("test_python_client", "test_asyncio", "test_resends", "conformance/test_python_tls")
+)
+# The oldest grpcio lets no forked child have a client.
+PYTHONS = {"oldest": "-k 'not forked_child'", "newest": "testing/acceptance/test_forks.py"}
 
 # Rust's test programs that want more than two cores.
 CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 4}
@@ -28,6 +34,10 @@ CHECKS = [
     Stage("acceptance", 6, f"{PYTEST} testing/acceptance {APART}"),
     Stage("shipping", 3, f"{PYTEST} {SHIPPING}"),
     Stage("clients", 4, f"{PYTEST} {CONFORMANCE}"),
+    *(
+        Stage(f"python-{end}", 4, f"target/tools/python-{end}/bin/{PYTEST} {PYTHON_TESTS} {more}")
+        for end, more in PYTHONS.items()
+    ),
     Stage("go-client", 2, "go -C clients/go test -race -count=1 ."),
     Stage("java-client", 2, f"{MAVEN} surefire:test '-Dtest=!ClusterTest' && {PYTEST} {JAVA_TESTS}"),
     Stage("lint", 4, "scripts/lint"),

@@ -7,7 +7,7 @@ import pytest
 from cluster import PATIENCE, Cluster, run
 
 OPENING = f"""
-import os, socket, sys, threading, time
+import os, signal, socket, sys, threading, time
 import grpc
 
 grpc.__version__ = sys.argv[2] or grpc.__version__
@@ -37,6 +37,17 @@ else:
         print("refused" if "spawn" in str(error) else error, flush=True)
 os._exit(0)
 """
+UNANSWERED_REFRESH = """
+_forks.PATIENCE = 4
+stopped = {int(pid) for pid in sys.argv[3:]}
+other = Client(sys.argv[1], timeout=600)
+for pid in stopped:
+    os.kill(pid, signal.SIGSTOP)
+other._cluster.follow()
+while not _forks.forks._uses:
+    time.sleep(0.01)
+os.register_at_fork(after_in_parent=lambda: [os.kill(pid, signal.SIGCONT) for pid in stopped])
+"""
 WORKS, IS_REFUSED = "COMMITTED COMMITTED 0 2", "COMMITTED refused 0 1"
 
 
@@ -48,6 +59,7 @@ WORKS, IS_REFUSED = "COMMITTED COMMITTED 0 2", "COMMITTED refused 0 1"
         ("", "os.environ['GRPC_ENABLE_FORK_SUPPORT'] = '0'", IS_REFUSED),
         ("", f"_forks.PATIENCE = {PATIENCE}; held = leave_open(lambda: Client(nowhere))", WORKS),
         ("", "_forks.PATIENCE = 0; held = leave_open(lambda: Client(nowhere))", IS_REFUSED),
+        ("", UNANSWERED_REFRESH, WORKS),
         ("", "held = leave_open(lambda: list(Feed(nowhere)))", IS_REFUSED),
     ],
     ids=[
@@ -56,9 +68,10 @@ WORKS, IS_REFUSED = "COMMITTED COMMITTED 0 2", "COMMITTED refused 0 1"
         "no fork support",
         "a call that ends in time",
         "a call that does not",
+        "a refresh in the background",
         "a feed",
     ],
 )
 def test_a_client_that_is_made_after_a_fork(three: Cluster, version: str, before: str, story: str) -> None:
-    program = OPENING + before + FORK
-    assert run(sys.executable, "-c", program, three.addresses, version).split() == story.split()
+    program, pids = OPENING + before + FORK, [str(node["pid"]) for node in three.nodes.values()]
+    assert run(sys.executable, "-c", program, three.addresses, version, *pids).split() == story.split()

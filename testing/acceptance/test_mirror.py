@@ -133,6 +133,35 @@ def test_a_table_with_a_primary_key_is_converted(
     assert database.execute("SELECT key FROM tessera_rows ORDER BY 1").fetchall() == [(b"a",), (long,)]
 
 
+def test_neither_a_follower_nor_a_second_load_alters_a_table_that_is_in_use(
+    three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archived = Archived(three, stack)
+    for name, value in stack.enter_context(postgres(archived.spare_port)).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("TESSERA_FEED", archived.addresses)
+    database = stack.enter_context(psycopg.connect(autocommit=True))
+    client.put("a", "1")
+    (tmp_path / "rows").write_text(archived.export(at := archived.now()))
+    run(*MIRROR, "load", tmp_path / "rows", f"--at={at}")
+    with database.transaction():
+        database.execute("SELECT * FROM tessera_rows")
+        monkeypatch.setenv("PGOPTIONS", "-c lock_timeout=5s")
+        run(*MIRROR, "load", tmp_path / "rows", f"--at={at}")
+    database.execute("""
+        DROP INDEX tessera_digests, tessera_keys;
+        ALTER TABLE tessera_versions ADD PRIMARY KEY (key), REPLICA IDENTITY DEFAULT;
+        CREATE PUBLICATION warehouse FOR TABLE tessera_versions (key, value);
+        CREATE TABLE customers (account bytea REFERENCES tessera_versions);
+        CREATE ROLE follower LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO follower""")
+    monkeypatch.setenv("PGUSER", "follower")
+    client.put("a", "2")
+    with psycopg.connect() as paused_follower:
+        paused_follower.execute("LOCK tessera_parts IN ROW EXCLUSIVE MODE")
+        follow_until_now(database, archived, stack)
+    assert database.execute("SELECT key, value FROM tessera_rows").fetchall() == [(b"a", b"2")]
+
+
 def test_what_a_failed_export_leaves_is_not_loaded(
     three: Cluster, client: Client, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -22,6 +22,7 @@ from grpc import StatusCode
 from cluster import PATIENCE, run
 from tessera import Client, NotApplied, Reads, Receipt, Rejected, RequestId, Transaction, Unknown, _waiting
 from tessera._call import HARMLESS, Call
+from tessera._connection import Request
 from tessera._link import TRANSACT
 from tessera._pace import RESENDS_PER_SECOND, RESENDS_SAVED_MAX, Pace
 from tessera._wire import admin_pb2, tessera_pb2
@@ -212,7 +213,7 @@ def test_a_call_ends_however_little_time_is_left_as_it_begins_to_wait() -> None:
     def wait_briefly() -> None:
         for _ in range(1000):
             with contextlib.suppress(NotApplied):
-                Call(TRANSACT, b"", None, list, Pace(slow=1e-7)).run(time.monotonic() + 1e-4)
+                Call(Request(TRANSACT, b""), None, list, Pace(slow=1e-7)).run(time.monotonic() + 1e-4)
 
     assert ends_in_time(wait_briefly)
 

@@ -19,19 +19,15 @@ import sys
 from base64 import b64decode
 from pathlib import Path
 
-from psycopg import Connection, connect
+from psycopg import Connection, Error, connect
+from psycopg.errors import ProgramLimitExceeded
 
 from tessera import Feed, FeedBatch, NotApplied
 
 SCHEMA = """
 -- A deleted key stays without a value, or another part's older write would bring it back.
-CREATE TABLE IF NOT EXISTS tessera_versions (key bytea NOT NULL, value bytea, version bytea NOT NULL);
--- A B-tree cannot hold Tessera's longest keys.
-CREATE UNIQUE INDEX IF NOT EXISTS tessera_digests ON tessera_versions (sha256(key));
-CREATE INDEX IF NOT EXISTS tessera_keys ON tessera_versions USING hash (key);
--- Without a primary key or such an identity, a published table takes no updates.
-ALTER TABLE tessera_versions DROP CONSTRAINT IF EXISTS tessera_versions_pkey, REPLICA IDENTITY FULL;
-CREATE OR REPLACE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
+CREATE TABLE tessera_versions (key bytea NOT NULL, value bytea, version bytea NOT NULL);
+CREATE VIEW tessera_rows AS SELECT * FROM tessera_versions WHERE value IS NOT NULL;
 CREATE TABLE IF NOT EXISTS tessera_parts (
     part int PRIMARY KEY,
     parts int NOT NULL,
@@ -40,6 +36,16 @@ CREATE TABLE IF NOT EXISTS tessera_parts (
     transactions bigint NOT NULL DEFAULT 0
 )
 """
+# A B-tree cannot hold Tessera's longest keys. A table that has one as its primary key keeps it until such a key comes,
+# since other tables and publications may depend on it.
+ALLOW_LONG_KEYS = """
+-- Without a primary key or such an identity, a published table takes no updates.
+ALTER TABLE tessera_versions DROP CONSTRAINT IF EXISTS tessera_versions_pkey, REPLICA IDENTITY FULL;
+CREATE UNIQUE INDEX IF NOT EXISTS tessera_digests ON tessera_versions (sha256(key));
+CREATE INDEX IF NOT EXISTS tessera_keys ON tessera_versions USING hash (key);
+-- This fails, and so undoes the rest, if a publication cannot do with that identity.
+DELETE FROM tessera_versions WHERE false
+"""
 ADVANCE = """
 UPDATE tessera_parts SET cursor = %s, resolved = greatest(resolved, %s), transactions = transactions + %s
 WHERE part = %s AND cursor = %s
@@ -47,7 +53,7 @@ WHERE part = %s AND cursor = %s
 # All parts lock keys in the same order, so they cannot deadlock.
 WRITE = """
 INSERT INTO tessera_versions AS kept SELECT * FROM unnest(%b::bytea[], %b::bytea[], %b::bytea[]) ORDER BY 1
-ON CONFLICT (sha256(key)) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
+ON CONFLICT ({}) DO UPDATE SET value = excluded.value, version = excluded.version WHERE kept.version < excluded.version
 """
 
 
@@ -62,9 +68,14 @@ def unescape(text: str) -> bytes:
     return re.sub(rb"\\(\\|x([0-9a-fA-F]{2}))?", byte, os.fsencode(text))
 
 
+def exists(database: Connection, name: str) -> bool:
+    return bool(database.execute("SELECT 1 WHERE to_regclass(%s) IS NOT NULL", (name,)).rowcount)
+
+
 def load(database: Connection, export: Path, at: int, parts: int, allow_empty: bool = False) -> None:
     with database.transaction(), export.open() as lines:
-        database.execute(SCHEMA)
+        if not exists(database, "tessera_versions"):
+            database.execute(f"{SCHEMA}; {ALLOW_LONG_KEYS}")
         database.execute("DELETE FROM tessera_parts; DELETE FROM tessera_versions")
         with database.cursor().copy("COPY tessera_versions FROM STDIN") as copy:
             for row in map(json.loads, lines):
@@ -86,7 +97,10 @@ def apply(database: Connection, part: int, cursor: str, batch: FeedBatch) -> boo
         ).rowcount:
             return False
         if rows:
-            database.execute(WRITE, [list(column) for column in zip(*rows.values(), strict=True)])
+            unique = "sha256(key)" if exists(database, "tessera_digests") else "key"
+            database.execute(
+                WRITE.format(unique), [list(column) for column in zip(*rows.values(), strict=True)]
+            )
     return True
 
 
@@ -107,6 +121,18 @@ def follow(database: Connection, part: int, prefixes: list[bytes]) -> None:
         cursor = batch.cursor
 
 
+def convert(database: Connection) -> None:
+    try:
+        with database.transaction():
+            # No follower is then between its choice of an index and its write.
+            database.execute(f"LOCK tessera_parts IN EXCLUSIVE MODE; {ALLOW_LONG_KEYS}")
+    except Error as error:
+        sys.exit(
+            f"a key is too long for the primary key of tessera_versions, which cannot be dropped: {error}\n"
+            "Remove what depends on it, and run this once as the table's owner."
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
@@ -122,17 +148,21 @@ def main() -> None:
         "--prefix", action="append", type=unescape, default=[], help="as the export had it"
     )
     options = parser.parse_args()
+    has_converted = False
     with connect(autocommit=True, client_encoding="utf8") as database:
-        if options.command == "load":
-            return load(database, options.export, options.at, options.parts, options.allow_empty)
-        with database.transaction():
-            # Tables that still have a primary key are converted by the first follower.
-            database.execute("LOCK tessera_parts IN EXCLUSIVE MODE")
-            if database.execute("SELECT 1 WHERE to_regclass('tessera_digests') IS NULL").rowcount:
-                database.execute(SCHEMA)
         while True:
             try:
+                if options.command == "load":
+                    return load(database, options.export, options.at, options.parts, options.allow_empty)
                 follow(database, options.part, options.prefix)
+            except ProgramLimitExceeded as error:
+                if has_converted:
+                    raise
+                has_converted = True
+                convert(database)
+                # A pipe cannot be read again.
+                if options.command == "load" and not options.export.is_file():
+                    sys.exit(f"the table had to be converted ({error}); load the export again")
             except NotApplied as error:
                 print("waiting for a server:", error.cause, file=sys.stderr)
 

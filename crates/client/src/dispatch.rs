@@ -145,13 +145,9 @@ impl Dispatcher {
         self.failed(id, link, in_doubt, Cause::Refused { code, message });
     }
 
-    /// Takes when the last bytes of an unfinished answer came. Another node's copy would only compete with it.
+    /// Takes when the last bytes of an unfinished answer came.
     pub fn set_arrival(&mut self, link: LinkId, last: Option<Instant>) {
-        let health = &mut self.links[link].health;
-        health.is_sending = last.is_some_and(|last| self.now < last + trials::PATIENCE);
-        if health.is_sending {
-            health.heard();
-        }
+        self.links[link].health.is_sending = last.is_some_and(|last| self.now < last + trials::PATIENCE);
     }
 
     pub fn broken(&mut self, link: LinkId, connected: bool, reason: String) {
@@ -237,7 +233,7 @@ impl Dispatcher {
     }
 
     fn may_hedge(&self, call: &Call) -> bool {
-        !call.open.iter().any(|&(link, _)| self.links[link].health.is_sending)
+        !self.is_in_transit(call)
             && call.open.last().is_none_or(|&(link, sent)| {
                 self.now - sent >= trials::PATIENCE || self.links[link].trials.allow_hedge(self.now)
             })
@@ -245,6 +241,11 @@ impl Dispatcher {
 
     fn is_stranded(&self, call: &Call) -> bool {
         call.is_stranded(|link| self.links[link].health.is_quiet(self.pace.quiet()))
+            && !self.is_in_transit(call)
+    }
+
+    fn is_in_transit(&self, call: &Call) -> bool {
+        call.is_in_transit(self.now, |link| self.links[link].health.is_sending)
     }
 
     fn has_trusted_sending(&self, id: CallId) -> bool {
@@ -364,11 +365,12 @@ impl Dispatcher {
 
     /// Whether to break the link's connection, because a balancer has led it to a node that does not work,
     /// or because its name may have another IP address by now.
-    pub fn wants_another_connection(&mut self, link: LinkId) -> bool {
-        let link = &mut self.links[link];
+    pub fn wants_another_connection(&mut self, id: LinkId) -> bool {
+        let link = &mut self.links[id];
         let is_silent = link.health.standing == Standing::Silent;
         link.health.has_proved_useless()
             && (link.is_balanced || is_silent && link.address.parse::<std::net::SocketAddr>().is_err())
+            && !self.calls.values().any(|call| call.is_open_on(id) && self.is_in_transit(call))
     }
 
     /// Whether the link's stream may be closed.

@@ -21,6 +21,20 @@ CHANNEL_OPTIONS = [("grpc.enable_http_proxy", 0), ("grpc.initial_reconnect_backo
 MOUNT_HOSTS = 'for file in hosts nsswitch.conf; do mount --bind "$0/$file" "/etc/$file"; done; exec "$@"'
 
 
+def with_hosts(folder: Path) -> Command:
+    """A command that begins so looks up names only in the folder's file `hosts`."""
+    (folder / "nsswitch.conf").write_text("hosts: files\n")
+    return [
+        "unshare",
+        "--mount",
+        *(["--map-root-user"] if os.geteuid() else []),
+        "sh",
+        "-ec",
+        MOUNT_HOSTS,
+        folder,
+    ]
+
+
 class Nodes:
     def __init__(
         self, folder: Path, stack: contextlib.ExitStack, size: int = 3, by_name: bool = False
@@ -31,9 +45,7 @@ class Nodes:
         self._port, self._hosts = stack.enter_context(free_ports()), count(2)
         anchors = stack.enter_context(TemporaryDirectory(prefix="tessera-test-", dir="/dev/shm"))
         self._env = {"TESSERA_ANCHORS": anchors, "PATH": os.environ["PATH"]}
-        apart = ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() else [])]
-        self.inside: Command = [*apart, "sh", "-ec", MOUNT_HOSTS, folder] if by_name else []
-        (folder / "nsswitch.conf").write_text("hosts: files\n")
+        self.inside = with_hosts(folder) if by_name else []
         self.proxies: dict[str, Proxy] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         for name in self.names:

@@ -26,7 +26,9 @@ class Proxy:
 
     def __init__(self, address: Address, targets: Iterable[Address], answer_rate: int | None = None) -> None:
         """`answer_rate` is the most bytes that each caller gets in a second."""
-        self.address, self._targets, self._answer_rate = address, cycle(targets), answer_rate
+        self.address, self._targets, self.answer_rate = address, cycle(targets), answer_rate
+        self.request_rate: int | None = None
+        self.request_bytes = self.answer_bytes = 0
         self._listener = socket.create_server(address)
         self._fault, self._changed = Fault.NONE, Condition()
         self._callers: set[socket.socket] = set()
@@ -63,9 +65,12 @@ class Proxy:
             answers = Thread(target=self._pass_answers, args=(node, caller), daemon=True)
             answers.start()
             with contextlib.suppress(OSError):
-                while data := caller.recv(1 << 16):
+                while data := caller.recv(1 << 12 if self.request_rate else 1 << 16):
+                    self.request_bytes += len(data)
                     self._wait_out(Fault.REQUESTS_HELD, Fault.SILENT)
                     node.sendall(data)
+                    if rate := self.request_rate:
+                        time.sleep(len(data) / rate)
             # A node drops what it has yet to read from a connection that has ended.
             answers.join(0.5)
             hang_up(node)
@@ -75,12 +80,13 @@ class Proxy:
     def _pass_answers(self, node: socket.socket, caller: socket.socket) -> None:
         is_losing = False
         with contextlib.suppress(OSError):
-            while data := node.recv(1 << 16):
+            while data := node.recv(1 << 12 if self.answer_rate else 1 << 16):
+                self.answer_bytes += len(data)
                 is_losing |= self._fault in (Fault.ANSWERS_LOST, Fault.SILENT)
                 if not is_losing:
                     caller.sendall(data)
-                if self._answer_rate:
-                    time.sleep(len(data) / self._answer_rate)
+                if rate := self.answer_rate:
+                    time.sleep(len(data) / rate)
         self._wait_out(Fault.SILENT)
         hang_up(caller)
 

@@ -34,14 +34,20 @@ def start(stack: ExitStack, addresses: str, timeout: int = PATIENCE, inside: Com
     return ask
 
 
-@pytest.mark.parametrize("code", [StatusCode.UNAVAILABLE, StatusCode.ABORTED])
+@pytest.mark.parametrize(
+    ("code", "is_advertised"),
+    [(StatusCode.UNAVAILABLE, False), (StatusCode.ABORTED, False), (StatusCode.ABORTED, True)],
+)
 def test_a_balancer_has_led_to_a_node_that_is_then_cut_off(
-    three: Cluster, stack: ExitStack, code: StatusCode
+    three: Cluster, stack: ExitStack, code: StatusCode, is_advertised: bool
 ) -> None:
     three.tessera("put acct/a 100")
     relay, port = Relay(three, stack), stack.enter_context(free_ports())
     first, second, _ = (("127.0.0.1", int(it.split(":")[1])) for it in relay.advertised.values())
-    relay.advertised = {name: f"127.0.0.1:{port + number}" for number, name in enumerate(three.nodes, 1)}
+    relay.advertised = {
+        name: f"127.0.0.1:{port if is_advertised else port + number}"
+        for number, name in enumerate(three.nodes, 1)
+    }
     stack.enter_context(
         closing(Proxy(("127.0.0.1", port), (second if relay.cut_off else first for _ in count())))
     )

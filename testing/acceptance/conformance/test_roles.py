@@ -1,4 +1,4 @@
-"""No client sends anything to a server whose certificate is of the right authority and host, but of another role."""
+"""No client sends anything to a server whose certificate is of the right authority, but of another role or host."""
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,15 +10,16 @@ import pytest
 
 from cluster import Cluster, eventually, free_ports, run
 from drivers import NAMES, Driver, clients
+from nodes import with_hosts
 from proxy import Address, Proxy
 
 
-def certify(cluster: Cluster, role: str, folder: Path) -> list[bytes]:
+def certify(cluster: Cluster, role: str, folder: Path, host: str = "IP:127.0.0.1") -> list[bytes]:
     """As a company's authority would, which lets any role serve. Returns the key and the certificate."""
     certs = cluster.folder / "certs"
     request = f"""req -x509 -CA {certs}/ca.crt -CAkey {certs}/ca.key -noenc -newkey rsa:2048
         -keyout {folder}/tls.key -out {folder}/tls.crt -subj /OU={role}/CN=stand-in
-        -addext basicConstraints=CA:FALSE -addext extendedKeyUsage=serverAuth -addext subjectAltName=IP:127.0.0.1"""
+        -addext basicConstraints=CA:FALSE -addext extendedKeyUsage=serverAuth -addext subjectAltName={host}"""
     run("openssl", *request.split())
     return [(folder / name).read_bytes() for name in ("tls.key", "tls.crt")]
 
@@ -67,3 +68,34 @@ def test_a_server_must_have_its_role(
     stack.enter_context(closing(Driver([*clients()[name], server.address, "600000", *feed])))
     eventually(lambda: server.calls or server.connections > 5)
     assert bool(server.calls) == is_taken
+
+
+@pytest.mark.parametrize(
+    ("host", "certified", "is_taken"),
+    [
+        ("db1.tessera.test", "DNS:*.tessera.test", True),
+        ("db_1.tessera.test", "DNS:*.tessera.test", True),
+        ("db_1.tessera.test", "DNS:DB_1.tessera.test", True),
+        ("a.db1.tessera.test", "DNS:*.tessera.test,DNS:db1.tessera.test,IP:127.0.0.1", False),
+    ],
+)
+def test_a_server_must_have_the_name_that_was_dialled(
+    secured: Cluster,
+    stack: ExitStack,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    host: str,
+    certified: str,
+    is_taken: bool,
+) -> None:
+    files = certify(secured, "node", tmp_path, certified)
+    (tmp_path / "hosts").write_text(f"127.0.0.1 {host}\n")
+    monkeypatch.setenv("TESSERA_CERTS", str(secured.admin))
+    # Under TLS, the Java client reaches no name with an underscore.
+    names = [name for name in NAMES if name != "java" or "_" not in host]
+    servers, inside = {name: StandIn(stack, *files) for name in names}, with_hosts(tmp_path)
+    for name, server in servers.items():
+        address = server.address.replace("127.0.0.1", host)
+        stack.enter_context(closing(Driver([*inside, *clients()[name], address, "600000"])))
+    eventually(lambda: all(server.calls or server.connections > 5 for server in servers.values()))
+    assert {name: bool(server.calls) for name, server in servers.items()} == dict.fromkeys(names, is_taken)

@@ -24,6 +24,7 @@ from threading import main_thread
 from grpc import StatusCode
 
 from . import _threads
+from ._connection import Request
 from ._errors import Error, NotApplied, Rejected, Stale, Unknown
 from ._link import Link, Sending, failure_of
 from ._pace import Pace, backoff
@@ -43,6 +44,8 @@ REJECTIONS = {
 HARMLESS = REJECTIONS | {StatusCode.ABORTED, StatusCode.RESOURCE_EXHAUSTED, StatusCode.NOT_FOUND}
 # A rejected call waits this long for its other sendings, since until they answer it is in doubt.
 LAST_REJECTIONS = 1.0
+# A request is given time to leave at this rate, since the system's buffers hide how far it has come.
+SLOW_BYTES_PER_SECOND = 256_000
 # So ends the INVALID_ARGUMENT of a node that does not know a guard or an operation.
 UNKNOWN_STEP = "is missing; set one"
 
@@ -50,8 +53,7 @@ UNKNOWN_STEP = "is missing; set one"
 class Call:
     def __init__(
         self,
-        method: str,
-        body: bytes,
+        request: Request,
         id: RequestId | None,
         candidates: Callable[[], Sequence[Link]],
         pace: Pace,
@@ -61,7 +63,7 @@ class Call:
         """`id` is given if the request writes, or asks about one that does. It begins `in_doubt` if an
         earlier call may have sent that id. `candidates` lists nodes, the best first. Probes read beside `home`.
         """
-        self._method, self._body, self._id = method, body, id
+        self._request, self._id = request, id
         self._candidates, self._pace, self._home = candidates, pace, home
         self._hedge_at = 0.0
         self._open: dict[Link, tuple[Sending, float]] = {}
@@ -142,6 +144,10 @@ class Call:
                 for link, (_, sent) in self._open.items():
                     link.check(self._home, sent)
             return self._hedge_at - now
+        if any(
+            self._is_in_transit(link, now - sent, deadline - now) for link, (_, sent) in self._open.items()
+        ):
+            return hedge
         quiet = [link for link, (_, sent) in self._open.items() if link.heard_at < sent <= now - hedge]
         for link in quiet:
             link.shun()
@@ -154,12 +160,18 @@ class Call:
             return hedge
         self._free = False
         self._unexplained += 1
-        sending = best.send(
-            self._method, self._body, deadline - now, lambda _: ended.put(best), loop=ended.loop
-        )
+        sending = best.send(self._request, deadline - now, lambda _: ended.put(best), loop=ended.loop)
         self._open[best] = sending, now
         self._hedge_at = now + hedge * (1 << min(len(self._open) - 1, 4))
         return hedge / 3
+
+    def _is_in_transit(self, link: Link, waited: float, left: float) -> bool:
+        """Whether a large request or answer may be on its way, with which a second copy would share a slow link.
+
+        Half the time is kept for another node, in case only this one's link is slow.
+        """
+        is_leaving = waited < len(self._request.body) / SLOW_BYTES_PER_SECOND
+        return (is_leaving or (self._request.may_be_large and link.is_sending())) and waited < left
 
     def _afford(self, now: float) -> bool:
         """Pays for a retry or a hedge, if it may be sent."""
@@ -201,7 +213,7 @@ class Call:
         keeps_aborting = code is StatusCode.ABORTED and link in self._failures
         if code not in HARMLESS or code is StatusCode.NOT_FOUND or keeps_aborting:
             link.shun()
-        self._cause = link.explain(message)
+        self._cause = f"{link.address}: {message}"
         self._failures[link] = self._failures.get(link, 0) + 1
         failures = sum(self._failures.values())
         self._free = failures == 1 and not self._open and code is not StatusCode.RESOURCE_EXHAUSTED

@@ -12,11 +12,13 @@ from threading import Lock
 
 from . import _threads
 from ._call import Call
+from ._connection import Request
 from ._errors import Error, Rejected, Unknown
 from ._forks import forks
 from ._link import ROUTING, Link
 from ._pace import Pace
 from ._routing import Routing
+from ._tls import Credentials
 from ._transaction import RequestId
 from ._wire import admin_pb2 as pb
 
@@ -35,7 +37,7 @@ class Cluster:
         self.id = id
         """The cluster that was asked for, or else the one whose map came first."""
         self.routing = Routing()
-        self._seeds, self._certs, self._timeout = tuple(seeds), certs, timeout
+        self._seeds, self._certs, self._timeout = tuple(seeds), Credentials(certs) if certs else None, timeout
         self._pace, self._map_pace = Pace(slow), Pace(2 * slow)
         self._lock = Lock()
         self._links: dict[str, Link] = {}
@@ -43,7 +45,7 @@ class Cluster:
         self._closed = False
         self._process = os.getpid()
 
-    def call(self, method: str, body: bytes, home: bytes, id: RequestId | None, in_doubt: bool) -> Call:
+    def call(self, request: Request, home: bytes, id: RequestId | None, in_doubt: bool) -> Call:
         # A fork copies the locks and connections, but not the threads that would release and serve them.
         if os.getpid() != self._process:
             raise (
@@ -64,13 +66,18 @@ class Cluster:
                     link.probe(home, self._pace.hedge)
             return links
 
-        return Call(method, body, id, candidates, self._pace, in_doubt, home)
+        return Call(request, id, candidates, self._pace, in_doubt, home)
 
-    def refresh(self) -> None:
+    def refresh(self, is_own: bool = False) -> None:
         known = self.routing
         informants = random.sample(known.addresses, min(INFORMANTS, len(known.addresses)))
         body = pb.RoutingRequest(known_epoch=known.epoch).SerializeToString()
-        call = Call(ROUTING, body, None, lambda: self._named((*informants, *self._seeds)), self._map_pace)
+        call = Call(
+            Request(ROUTING, body, is_own=is_own),
+            None,
+            lambda: self._named((*informants, *self._seeds)),
+            self._map_pace,
+        )
         response = pb.RoutingResponse.FromString(call.run(time.monotonic() + self._timeout))
         theirs = f"{response.cluster:016x}"
         if response.epoch > known.epoch and response.ranges and self.id in (None, theirs):
@@ -92,7 +99,7 @@ class Cluster:
             try:
                 # A stale map costs only time, and the next answer brings another hint.
                 with contextlib.suppress(Error):
-                    self.refresh()
+                    self.refresh(is_own=True)
                 time.sleep(min(REFRESH_PAUSE_MAX, max(REFRESH_PAUSE_MIN, 10 * (time.monotonic() - began))))
             finally:
                 self._refreshing.release()
@@ -116,7 +123,7 @@ class Cluster:
             for address in (wanted := dict.fromkeys(addresses)):
                 if address not in self._links:
                     self._links[address] = self._link_to(address)
-                elif self._links[address].has_proved_useless() and address not in self.routing.addresses:
+                elif self._links[address].has_proved_useless() and self.routing.addresses.count(address) != 1:
                     # A balancer may lead a new connection to another node. Open calls keep the old one too.
                     self._links[address] = self._link_to(address)
                     self._links[address].shun()

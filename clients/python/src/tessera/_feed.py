@@ -12,19 +12,21 @@ from pathlib import Path
 from typing import cast
 
 import grpc
+from grpc import aio
 
+from ._connection import CHANNEL_OPTIONS
 from ._errors import NotApplied, Rejected
 from ._forks import forks
-from ._link import CHANNEL_OPTIONS, is_refused
+from ._link import is_refused
 from ._receipt import Verdict
+from ._tls import Credentials, Pins
 from ._transaction import Data, RequestId, encode
-from ._tunnel import Options, Tunnel
 from ._wire import tessera_pb2 as pb
 
 FOLLOW = "/tessera.v1.Feed/Follow"
 REDIAL_PAUSE = 0.2
-PING_TIMEOUT_MIN = 5
-PING_TIMEOUT_MAX = 160
+# A consumer sends nothing but pings, and without them it would wait for a silent server for ever.
+OPTIONS = (*CHANNEL_OPTIONS, ("grpc.http2.max_pings_without_data", 0))
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,51 +84,63 @@ class Feed:
         self._request = pb.FollowRequest(
             after=after, since_unix_ns=since, prefixes=wanted, part=part, parts=parts
         )
-        self._certs, self._timeout = Path(certs) if certs else None, timeout
-        self._tunnel: Tunnel | None = None
+        self._certs, self._timeout = Credentials(Path(certs)) if certs else None, timeout
+        self._pins: dict[str, Pins] = {}
         self._failed_at: float | None = None
-        self._ping_timeout, self._heard_at = PING_TIMEOUT_MIN, 0.0
 
     def __iter__(self) -> Iterator[FeedBatch]:
         forks.check()
         with forks.held_back(is_endless=True):
             while True:
-                with grpc.insecure_channel(*self._channel()) as channel:
-                    follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
-                    try:
-                        yield from map(self._read, follow(self._request.SerializeToString()))
-                        self._pass_over("the server ended the feed")
-                    except grpc.RpcError as error:
-                        self._fail(error)
+                if (trust := self._meet()) or not self._certs:
+                    to = self._addresses[0]
+                    with (
+                        grpc.secure_channel(to, trust, OPTIONS)
+                        if trust
+                        else grpc.insecure_channel(to, OPTIONS) as channel
+                    ):
+                        follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
+                        try:
+                            yield from map(self._read, follow(self._request.SerializeToString()))
+                            self._pass_over("the server ended the feed")
+                        except grpc.RpcError as error:
+                            self._fail(error)
                 time.sleep(REDIAL_PAUSE)
 
     async def __aiter__(self) -> AsyncIterator[FeedBatch]:
         forks.check()
         with forks.held_back(is_endless=True):
             while True:
-                async with grpc.aio.insecure_channel(*self._channel()) as channel:
-                    follow: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
-                    try:
-                        async for message in follow(self._request.SerializeToString()):
-                            yield self._read(message)
-                        self._pass_over("the server ended the feed")
-                    except grpc.RpcError as error:
-                        self._fail(error)
+                if (trust := await asyncio.to_thread(self._meet) if self._certs else None) or not self._certs:
+                    to = self._addresses[0]
+                    async with (
+                        aio.secure_channel(to, trust, OPTIONS)
+                        if trust
+                        else aio.insecure_channel(to, OPTIONS) as channel
+                    ):
+                        follow: aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
+                        try:
+                            async for message in follow(self._request.SerializeToString()):
+                                yield self._read(message)
+                            self._pass_over("the server ended the feed")
+                        except grpc.RpcError as error:
+                            self._fail(error)
                 await asyncio.sleep(REDIAL_PAUSE)
 
-    def _channel(self) -> tuple[str, list[tuple[str, int | str]]]:
-        """A consumer sends nothing but pings, and without them it would wait for a silent server for ever."""
-        self._heard_at = time.monotonic()
-        own = {
-            "grpc.http2.max_pings_without_data": 0,
-            "grpc.keepalive_timeout_ms": 1000 * self._ping_timeout,
-            "grpc.http2.ping_timeout_ms": 1000 * self._ping_timeout,
-        }
-        options: Options = {**dict(CHANNEL_OPTIONS), **own}
-        if self._certs is None:
-            return self._addresses[0], list(options.items())
-        self._tunnel = Tunnel(self._addresses[0], self._certs, "feed", "node")
-        return self._tunnel.channel(options)
+    def _meet(self) -> grpc.ChannelCredentials | None:
+        """`None` without TLS, or if the server is passed over."""
+        if not self._certs:
+            return None
+        address = self._addresses[0]
+        try:
+            pins = self._pins.setdefault(address, Pins(address, self._certs, "feed", "node"))
+        except OSError as error:
+            raise NotApplied(str(error)) from error
+        try:
+            return pins.learn()
+        except OSError as error:
+            self._pass_over(str(error))
+            return None
 
     def _read(self, message: bytes) -> FeedBatch:
         told = pb.FeedBatch.FromString(message)
@@ -134,19 +148,13 @@ class Feed:
             tuple(map(read_transaction, told.transactions)), told.cursor, told.resolved_unix_ns, told.obstacle
         )
         self._request.after, self._failed_at = batch.cursor, None
-        self._heard_at = time.monotonic()
-        if batch.transactions:
-            self._ping_timeout = PING_TIMEOUT_MIN
         return batch
 
     def _fail(self, error: grpc.RpcError) -> None:
         reason = error.details() or error.code().name
         if is_refused(cast("grpc.Call", error)):
             raise Rejected(error.code().name, reason) from None
-        if time.monotonic() - self._heard_at >= self._ping_timeout:
-            # gRPC does not show the bytes that arrive, and a ping's answer may have waited behind a large batch.
-            self._ping_timeout = min(PING_TIMEOUT_MAX, 2 * self._ping_timeout)
-        self._pass_over((self._tunnel and self._tunnel.failure) or reason)
+        self._pass_over(reason)
 
     def _pass_over(self, reason: str) -> None:
         self._addresses.rotate(-1)

@@ -11,7 +11,7 @@ import contextlib
 import os
 import time
 from _thread import get_ident
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import grpc
 
@@ -37,6 +37,7 @@ class Forks:
         """The process that may use gRPC, once any has."""
         self._uses: dict[object, bool] = {}
         """For each, whether it is endless."""
+        self._cancellations: dict[object, Callable[[], object]] = {}
         self._forking: dict[int, bool] = {}
         """For each thread that forks, whether it has seen gRPC at rest."""
 
@@ -57,14 +58,19 @@ class Forks:
             self._uses[use] = is_endless
         return use
 
+    def may_cancel(self, use: object, cancel: Callable[[], object]) -> None:
+        """For a use that the application can neither see nor wait for. A fork ends it, if it does not end soon."""
+        self._cancellations[use] = cancel
+
     def leave(self, use: object) -> None:
+        self._cancellations.pop(use, None)
         self._uses.pop(use, None)
 
     @contextlib.contextmanager
-    def held_back(self, is_endless: bool = False) -> Iterator[None]:
+    def held_back(self, is_endless: bool = False) -> Iterator[object]:
         use = self.enter(is_endless)
         try:
-            yield
+            yield use
         finally:
             self.leave(use)
 
@@ -73,6 +79,9 @@ class Forks:
             return
         self._forking[get_ident()], deadline = False, time.monotonic() + PATIENCE
         while (uses := self._uses.copy()) and not any(uses.values()) and time.monotonic() < deadline:
+            if time.monotonic() > deadline - PATIENCE / 2:
+                for cancel in self._cancellations.copy().values():
+                    cancel()
             time.sleep(PAUSE)
         self._forking[get_ident()] = not uses
 
@@ -82,7 +91,7 @@ class Forks:
     def in_child(self) -> None:
         if self._forking.get(get_ident()):
             self._owner = os.getpid()
-        self._forking, self._uses = {}, {}
+        self._forking, self._uses, self._cancellations = {}, {}, {}
 
 
 forks = Forks()

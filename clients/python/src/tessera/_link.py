@@ -1,4 +1,4 @@
-"""The connection to one node, and what the client thinks of that node.
+"""The way to one node, and what the client thinks of that node.
 
 A node is shunned when it goes quiet, breaks or keeps being outrun, and trusted again once it answers several
 probes promptly. A probe is a read, so it also fails on a node that is cut off from its peers. A trusted node
@@ -8,20 +8,20 @@ need not run it while it hears its peers, so probes add nothing to a busy one.
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from functools import partial
 from threading import Lock
 from typing import TypeAlias
 
 import grpc
 
 from ._batch import Batcher, Failure
+from ._connection import Answer, Connection, Metadata, Request
 from ._forks import forks
+from ._tls import Credentials
 from ._transaction import Transaction, seal
 from ._trials import Trials
-from ._tunnel import Tunnel
 
 TRANSACT = "/tessera.v1.Store/Transact"
 TRANSACT_STREAM = "/tessera.v1.Store/TransactStream"
@@ -44,25 +44,8 @@ DEFEATS_MAX = 8
 FRUITLESS_PROBES_MAX = 4
 PROBE_PAUSE = 0.05
 PROBE_TIMEOUT = 0.5
-CHANNEL_OPTIONS = (
-    ("grpc.max_receive_message_length", 64 << 20),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    # A name may pass to a new address. By default gRPC tries the old one for 20 s, and looks it up every 30 s.
-    ("grpc.min_reconnect_backoff_ms", 2000),
-    ("grpc.dns_min_time_between_resolutions_ms", 1000),
-    ("grpc.keepalive_time_ms", 5000),
-    ("grpc.keepalive_timeout_ms", 5000),
-    # Newer releases of gRPC go by this instead, and would keep a silent connection for a minute.
-    ("grpc.http2.ping_timeout_ms", 5000),
-    # Only this client knows which failures leave a request in doubt.
-    ("grpc.enable_retries", 0),
-    ("grpc.enable_http_proxy", 0),
-    # Otherwise channels share connections, even those from before a fork.
-    ("grpc.use_local_subchannel_pool", 1),
-)
 
-Sending: TypeAlias = "grpc.Future[bytes] | asyncio.Future[bytes]"
+Sending: TypeAlias = "Answer | asyncio.Future[bytes]"
 
 
 def is_refused(call: grpc.Call) -> bool:
@@ -85,14 +68,14 @@ def _judge(error: BaseException) -> tuple[grpc.StatusCode, str]:
     return grpc.StatusCode.CANCELLED, "the call was cancelled"
 
 
-def probe_body(near: bytes) -> bytes:
+def probe_near(near: bytes) -> Request:
     """Reads an unused key beside one of the caller's, which its certificate therefore allows."""
     _, _, request = seal(Transaction().get((near + b"\0tessera-probe")[:KEY_BYTES_MAX]))
-    return request.SerializeToString()
+    return Request(TRANSACT, request.SerializeToString(), is_own=True)
 
 
 class Link:
-    def __init__(self, address: str, certs: Path | None, cluster: Callable[[], str | None]) -> None:
+    def __init__(self, address: str, certs: Credentials | None, cluster: Callable[[], str | None]) -> None:
         """`cluster` gives the id that each call names, once that is known."""
         self.address = address
         self.trusted = True
@@ -101,9 +84,7 @@ class Link:
         self.trials = Trials()
         self._defeats = 0
         self._checked_at = 0.0
-        self._certs, self._cluster = certs, cluster
-        self._tunnel = Tunnel(address, certs, "node") if certs else None
-        self._channel = self._dial()
+        self._cluster, self._connection = cluster, Connection(address, certs)
         self._batcher = Batcher()
         self._lock = Lock()
         self._prompt_probes = self._fruitless_probes = 0
@@ -111,34 +92,26 @@ class Link:
 
     def send(
         self,
-        method: str,
-        body: bytes,
+        request: Request,
         timeout: float,
         ended: Callable[[Sending], None],
         skippable: bool = False,
         loop: asyncio.AbstractEventLoop | None = None,
     ) -> Sending:
         """`loop` is that of the task which sends."""
-        if loop and method == TRANSACT:
-            answer = self._batcher.send(loop, self._stream, body, time.monotonic() + timeout)
-            if answer is not None:
-                answer.add_done_callback(ended)
-                return answer
-        metadata = self._metadata() + ((("tessera-probe", "1"),) if skippable else ())
-        use = forks.enter()
-        try:
-            call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
-            sending = call.future(body, timeout=timeout, metadata=metadata)
-            sending.add_done_callback(lambda _: forks.leave(use))
-        except BaseException:
-            forks.leave(use)
-            raise
+        deadline, channel = time.monotonic() + timeout, self._connection.channel
+        sending: Sending | None = None
+        if loop and channel and request.method == TRANSACT and not self._connection.would_watch(request):
+            sending = self._batcher.send(loop, partial(self._stream, channel), request.body, deadline)
+        if sending is None:
+            metadata = self._metadata() + ((("tessera-probe", "1"),) if skippable else ())
+            sending = self._connection.call(request, deadline, metadata)
         sending.add_done_callback(ended)
         return sending
 
-    def explain(self, message: str) -> str:
-        """The cause of a failure for which gRPC gave this message."""
-        return f"{self.address}: {(self._tunnel and self._tunnel.failure) or message}"
+    def is_sending(self) -> bool:
+        """Whether the node is in the middle of an answer that may be large."""
+        return bool(self._connection.arriving)
 
     def shun(self) -> None:
         with self._lock:
@@ -148,9 +121,10 @@ class Link:
         return self._fruitless_probes >= FRUITLESS_PROBES_MAX
 
     def renew(self) -> None:
-        """Takes up new certificates, if the folder has any."""
+        """A connection outlives its certificate, so the folder is read again only when there is trouble."""
         with self._lock:
-            self._renew()
+            if self._connection.renew():
+                self.renewed_at = time.monotonic()
 
     def answered(self, now: float) -> None:
         self.heard_at, self._defeats = now, 0
@@ -172,7 +146,7 @@ class Link:
             if failure_of(sending) is None:
                 self.heard_at = time.monotonic()
 
-        self.send(TRANSACT, probe_body(near), PROBE_TIMEOUT, ended, skippable=True)
+        self.send(probe_near(near), PROBE_TIMEOUT, ended, skippable=True)
 
     def probe(self, near: bytes, prompt: float) -> None:
         """Lets a shunned node win trust back."""
@@ -181,7 +155,7 @@ class Link:
             if self.trusted or sent < self._probe_due:
                 return
             self._probe_due = sent + timeout
-            self._renew()
+        self.renew()
 
         def ended(sending: Sending) -> None:
             now = time.monotonic()
@@ -195,35 +169,23 @@ class Link:
                 self.trusted |= self._prompt_probes >= PROMPT_PROBES_NEEDED
                 self._probe_due = now + PROBE_PAUSE
 
-        self.send(TRANSACT, probe_body(near), timeout, ended)
+        self.send(probe_near(near), timeout, ended)
 
     def close(self) -> None:
-        with forks.held_back():
-            self._channel.close()
+        self._connection.close()
 
-    def _metadata(self) -> tuple[tuple[str, str], ...]:
+    def _metadata(self) -> Metadata:
         return (("tessera-cluster", cluster),) if (cluster := self._cluster()) else ()
 
-    def _stream(self, batch: bytes, timeout: float) -> Iterator[bytes]:
+    def _stream(self, channel: grpc.Channel, batch: bytes, timeout: float) -> Iterator[bytes]:
         call: grpc.UnaryStreamMultiCallable[bytes, bytes]
         try:
-            with forks.held_back():
-                call = self._channel.unary_stream(TRANSACT_STREAM)
-                yield from call(batch, timeout=timeout, metadata=self._metadata())
+            with forks.held_back() as use:
+                call = channel.unary_stream(TRANSACT_STREAM)
+                answers = call(batch, timeout=timeout, metadata=self._metadata())
+                # Its callers may all have gone to other nodes, and any that have not will send again.
+                forks.may_cancel(use, answers.cancel)
+                yield from answers
         except grpc.RpcError as error:
             code, message = _judge(error)
             raise Failure(code if code in FOR_A_WHOLE_STREAM else grpc.StatusCode.UNKNOWN, message) from None
-
-    def _renew(self) -> None:
-        """A connection outlives its certificate, so the folder is read again only when there is trouble."""
-        with contextlib.suppress(OSError):
-            if self._certs and self._tunnel and self._tunnel.is_outdated():
-                self._tunnel = Tunnel(self.address, self._certs, "node")
-                self._channel = self._dial()
-                self.renewed_at = time.monotonic()
-
-    @forks.held_back()
-    def _dial(self) -> grpc.Channel:
-        if self._tunnel is None:
-            return grpc.insecure_channel(self.address, CHANNEL_OPTIONS)
-        return grpc.insecure_channel(*self._tunnel.channel(dict(CHANNEL_OPTIONS)))

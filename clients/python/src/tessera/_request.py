@@ -1,13 +1,15 @@
 """The bytes that every sending of one call carries."""
 
+from ._connection import Request
 from ._errors import Rejected
+from ._link import TRANSACT
 from ._transaction import RequestId, Transaction, leaves_outcome, seal
 
 REQUEST_BYTES_MAX = 2 << 20
 
 
-def encode_request(transaction: Transaction) -> tuple[RequestId | None, bytes, bytes]:
-    """Its id, its home key and its bytes."""
+def encode_request(transaction: Transaction) -> tuple[RequestId | None, bytes, Request]:
+    """Its id, its home key and what is sent."""
     if transaction.id and not leaves_outcome(transaction):
         raise Rejected("INVALID_ARGUMENT", "a transaction that only reads has no outcome, so give it no id")
     id, home, request = seal(transaction)
@@ -15,4 +17,8 @@ def encode_request(transaction: Transaction) -> tuple[RequestId | None, bytes, b
     if len(body) > REQUEST_BYTES_MAX:
         problem = f"the request has {len(body)} bytes, over the limit of {REQUEST_BYTES_MAX}; split it"
         raise Rejected("INVALID_ARGUMENT", problem)
-    return id, home, body
+    return (
+        id,
+        home,
+        Request(TRANSACT, body, any(it.WhichOneof("kind") in ("get", "scan") for it in request.operations)),
+    )

@@ -12,8 +12,9 @@ from typing import cast
 
 from ._call import Call
 from ._cluster import Cluster
+from ._connection import Request
 from ._errors import NotApplied, Unknown
-from ._link import GET_OUTCOME, TRANSACT
+from ._link import GET_OUTCOME
 from ._receipt import Entry, OperationResult, Outcome, Receipt, read_outcome, read_receipt
 from ._request import encode_request
 from ._transaction import Data, RequestId, Scan, Transaction, id_message
@@ -90,9 +91,9 @@ class Session(ABC):
         return time.monotonic() + (self._timeout if timeout is None else min(timeout, TIMEOUT_MAX))
 
     async def _send(
-        self, id: RequestId | None, home: bytes, body: bytes, in_doubt: bool, deadline: float
+        self, id: RequestId | None, home: bytes, request: Request, in_doubt: bool, deadline: float
     ) -> Receipt:
-        answer = await self._run(self._cluster.call(TRANSACT, body, home, id, in_doubt), deadline)
+        answer = await self._run(self._cluster.call(request, home, id, in_doubt), deadline)
         receipt = read_receipt(id, pb.TransactResponse.FromString(answer))
         if receipt is None:
             raise Unknown(id, UPGRADE, lasting=True) if id else NotApplied(UPGRADE)
@@ -103,7 +104,7 @@ class Session(ABC):
     async def _ask_outcome(self, id: RequestId, peek: bool, timeout: float | None) -> Outcome | None:
         body = pb.GetOutcomeRequest(id=id_message(id), peek=peek).SerializeToString()
         answer = await self._run(
-            self._cluster.call(GET_OUTCOME, body, id.home_key, id, True), self._deadline(timeout)
+            self._cluster.call(Request(GET_OUTCOME, body), id.home_key, id, True), self._deadline(timeout)
         )
         told = pb.GetOutcomeResponse.FromString(answer).outcome
         outcome = read_outcome(told)

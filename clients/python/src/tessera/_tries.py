@@ -123,11 +123,11 @@ class Tries:
             if (earlier := await self._settle()) is not None:
                 return earlier
             self._id, self._in_doubt = None, False
-        self._id, home, body = encode_request(reads._premised(decided, self._id))
+        self._id, home, request = encode_request(reads._premised(decided, self._id))
         # A resend under the id would be a replay, which has no results.
         read = await self._read(reads._premised(decided)) if self._saved and not writes(decided) else None
         try:
-            receipt = await self._session._send(self._id, home, body, self._in_doubt, self._deadline)
+            receipt = await self._session._send(self._id, home, request, self._in_doubt, self._deadline)
         except Stale as stale:
             # A premise that a key is absent can come true again, and let a late sending run.
             self._in_doubt = stale.in_doubt and self._id is not None

@@ -13,6 +13,9 @@ use crate::transaction::Body;
 use crate::wire::LinkId;
 use crate::{Cause, Error, Outcome, RequestId};
 
+/// A socket does not show when bytes have left, so a request is given the time that it takes at 2 Mbit/s.
+const TIME_PER_BYTE: Duration = Duration::from_micros(4);
+
 pub(crate) struct Request {
     pub body: Body,
     /// Without an id, it only reads.
@@ -88,6 +91,16 @@ impl Call {
 
     pub fn may_have_run(&self) -> bool {
         self.in_doubt || !self.open.is_empty()
+    }
+
+    /// Whether its request or its answer may still be on a narrow link, which another copy would have to share.
+    /// That link may be one node's alone, so each sending leaves half of its time to others.
+    pub fn is_in_transit(&self, now: Instant, is_sending: impl Fn(LinkId) -> bool) -> bool {
+        let Request { body, deadline, .. } = &self.request;
+        self.open.iter().any(|&(link, sent)| {
+            (now - sent < TIME_PER_BYTE * body.bytes.len() as u32 || body.has_reads && is_sending(link))
+                && now - sent < *deadline - now
+        })
     }
 
     pub fn give_up(self) {

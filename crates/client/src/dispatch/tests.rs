@@ -119,7 +119,7 @@ impl World {
                 let has_id = key != TROUBLED || !self.doomed_are_reads;
                 let home = if has_id { key } else { "key" };
                 self.dispatcher.submit(Request {
-                    body: Body { bytes: [home, key].concat().into(), home: 0..home.len() },
+                    body: Body { bytes: [home, key].concat().into(), home: 0..home.len(), has_reads: false },
                     has_id,
                     deadline,
                     reply,
@@ -463,4 +463,31 @@ fn a_name_that_stays_silent_is_dialled_again() {
             [0, 1, 2].map(|node| world.dispatcher.wants_another_connection(world.nodes[node].link));
         assert_eq!(replaced, [is_due, false, false]);
     }
+}
+
+/// After how many milliseconds a call is answered, if its first node finishes no answer.
+fn wait_for_another_node(request_bytes: usize, has_reads: bool, trickles: bool) -> u32 {
+    let mut world = World::new([Conduct::Frozen, PROMPT, PROMPT]);
+    let (reply, mut answer) = oneshot::channel();
+    let body = Body { bytes: [b"key", &vec![0; request_bytes][..]].concat(), home: 0..3, has_reads };
+    let deadline = world.start + Duration::from_secs(10);
+    world.dispatcher.submit(Request { body, has_id: true, deadline, reply });
+    while answer.try_recv().is_err() {
+        world.dispatcher.set_arrival(world.nodes[0].link, trickles.then_some(world.dispatcher.now));
+        world.run(1, 0);
+    }
+    world.ms
+}
+
+#[test]
+fn an_answer_that_trickles_holds_up_only_reads_and_only_for_half_their_time() {
+    assert!(wait_for_another_node(0, false, true) < 200);
+    assert!(wait_for_another_node(0, true, false) < 200);
+    assert!((5000..5200).contains(&wait_for_another_node(0, true, true)));
+}
+
+#[test]
+fn a_large_request_gets_time_to_leave_before_it_is_sent_again() {
+    assert!((1000..1200).contains(&wait_for_another_node(250_000, false, false)));
+    assert!((5000..5200).contains(&wait_for_another_node(2_000_000, false, false)));
 }

@@ -170,7 +170,7 @@ final class Call<A> implements Sending.Listener {
     long rest =
         open.isEmpty() ? Pace.backoff(failures + 3) : pace.slow / 3 + (now - open.get(0).began) / 8;
     Link link = choose();
-    if (link == null) {
+    if (link == null || open.stream().anyMatch(Sending::isInTransit)) {
       return rest;
     }
     Sending sending = new Sending(request, this, link, now, deadline);

@@ -58,6 +58,10 @@ final class Connection {
         () -> cluster.dialer.lookUp(link.address).whenCompleteAsync(this::lookedUp, cluster.loop));
   }
 
+  boolean isArriving() {
+    return traffic.isArriving();
+  }
+
   /** Also true while it dials, which has its own time limits. */
   boolean isMoving() {
     return chosen == null || traffic.bytes.getAndSet(0) >= MOVING_BYTES_MIN;

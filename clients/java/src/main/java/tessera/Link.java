@@ -60,6 +60,10 @@ final class Link {
     return connection == one;
   }
 
+  boolean isArriving() {
+    return connection != null && connection.isArriving();
+  }
+
   boolean isIdle() {
     return open.isEmpty() && interest == 0;
   }
@@ -165,9 +169,13 @@ final class Link {
     // A large message on a slow network looks like silence.
     if (health.hasProvedUseless()
         && connection != null
-        && (standing() == Standing.SHUNNED || !connection.isMoving())) {
+        && (standing() == Standing.SHUNNED || !isMoving())) {
       hangUp();
     }
+  }
+
+  private boolean isMoving() {
+    return connection.isMoving() || open.values().stream().anyMatch(Sending::isInTransit);
   }
 
   private void end(long tag, Object answer, Failure failure) {

@@ -2,6 +2,7 @@ package tessera;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import tessera.v1.TransactRequest;
 
 /**
  * What a call asks.
@@ -14,5 +15,15 @@ record Request<Q, A>(
     MethodDescriptor<Q, A> method, Q body, ByteString home, RequestId id, boolean isInDoubt) {
   boolean asksForMap() {
     return home == null;
+  }
+
+  int bytes() {
+    return body instanceof TransactRequest steps ? steps.getSerializedSize() : 0;
+  }
+
+  /** It has a get or a scan, so its answer may be large. */
+  boolean reads() {
+    return body instanceof TransactRequest steps
+        && steps.getOperationsList().stream().anyMatch(it -> it.hasGet() || it.hasScan());
   }
 }

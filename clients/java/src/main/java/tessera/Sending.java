@@ -12,6 +12,9 @@ final class Sending {
     default void wentSilent() {}
   }
 
+  /** A request gets time to leave at this rate, since the system's buffers hide its progress. */
+  private static final int SLOW_BYTES_PER_MILLISECOND = 256;
+
   final Request<?, ?> request;
   final Listener listener;
   final Link link;
@@ -37,5 +40,16 @@ final class Sending {
     this.link = link;
     this.began = began;
     this.deadline = deadline;
+  }
+
+  /**
+   * Whether a large request or answer may be on its way, with which a second copy would share a
+   * slow link. Half the time is kept for another node, in case only this one's link is slow.
+   */
+  boolean isInTransit() {
+    long waited = Pace.now() - began;
+    long leaving = request.bytes() / SLOW_BYTES_PER_MILLISECOND * Pace.MILLISECOND;
+    return (waited < leaving || link.isArriving() && request.reads())
+        && waited < deadline - Pace.now();
   }
 }

@@ -1,0 +1,125 @@
+"""TLS for gRPC's connections, with a check of the role in the server's certificate.
+
+gRPC checks only the authority and the host, and has no hook for more. So a handshake of this client's own first verifies the
+server's certificate and its role. gRPC is then told to trust just the certificates that have passed, and not their authority.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import random
+import socket
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+from time import monotonic
+from urllib.parse import urlsplit
+
+import grpc
+
+HANDSHAKE_TIMEOUT = 2.0
+# For one of a name's addresses, if there is another to try.
+HEAD_START = 0.5
+# For so long the servers behind a balancer are met one after another, before gRPC tries again.
+ROUND_TIME_MAX = 1.0
+
+
+@dataclass(frozen=True, slots=True)
+class Loaded:
+    files: list[bytes]
+    context: ssl.SSLContext
+
+
+class Credentials:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._loaded: Loaded | None = None
+
+    def load(self) -> Loaded:
+        """The same until the folder has other files that fit together, which they do not in the middle of a renewal."""
+        loaded = self._loaded
+        try:
+            files = self._read()
+            if loaded is None or loaded.files != files:
+                context = self._context()
+                if loaded is None or self._read() == files:
+                    self._loaded = loaded = Loaded(files, context)
+        except OSError as error:
+            if loaded is None:
+                raise OSError(f"the certificates in {self._folder} cannot be used: {error}") from error
+        return loaded
+
+    def _read(self) -> list[bytes]:
+        return [(self._folder / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+
+    def _context(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # gRPC does that for each connection.
+        context.check_hostname = False
+        # The cluster's authority may be an intermediate.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        context.set_alpn_protocols(["h2"])
+        context.load_verify_locations(self._folder / "ca.crt")
+        context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key", password="")
+        return context
+
+
+class Pins:
+    """The certificates that were met at one address, and have one of the `roles`."""
+
+    def __init__(self, address: str, certs: Credentials, *roles: str) -> None:
+        self._address, self._certs, self._roles = address, certs, roles
+        self._loaded = certs.load()
+        self._met: set[bytes] = set()
+
+    def is_outdated(self) -> bool:
+        """Whether the client's folder has other certificates by now."""
+        return self._certs.load() is not self._loaded
+
+    def learn(self) -> grpc.ChannelCredentials:
+        """Blocks while it meets the address's servers, and raises `OSError` if none will do."""
+        if (loaded := self._certs.load()) is not self._loaded:
+            self._loaded, self._met = loaded, set()
+        try:
+            place = urlsplit(f"//{self._address}")
+            if not place.hostname or not place.port:
+                raise ValueError("an address must be HOST:PORT")
+            host, port = place.hostname.removesuffix("."), place.port
+            ips = [str(it[4][0]) for it in socket.getaddrinfo(place.hostname, None, type=socket.SOCK_STREAM)]
+        except ValueError as error:
+            raise OSError(error) from error
+        # Most addresses have one server. One that has shown a second certificate may be a balancer's.
+        until = monotonic() + ROUND_TIME_MAX if self._met else 0
+        repeats = self._meet(host, port, ips)
+        with contextlib.suppress(OSError):
+            while monotonic() < until and repeats < len(self._met):
+                repeats += self._meet(host, port, ips)
+        pinned = "".join(map(ssl.DER_cert_to_PEM_cert, self._met))
+        return grpc.ssl_channel_credentials(pinned.encode(), *loaded.files[1:])
+
+    def _meet(self, host: str, port: int, ips: list[str]) -> int:
+        """Returns 1 if the server was known."""
+        last, *others = random.SystemRandom().sample(ips, len(ips))
+        for ip in others:
+            with contextlib.suppress(OSError):
+                return self._verify(socket.create_connection((ip, port), HEAD_START), host)
+        return self._verify(socket.create_connection((last, port), HANDSHAKE_TIMEOUT), host)
+
+    def _verify(self, plain: socket.socket, host: str) -> int:
+        plain.settimeout(HANDSHAKE_TIMEOUT)
+        with plain, self._loaded.context.wrap_socket(plain, server_hostname=host) as secured:
+            subject = [
+                field for fields in (secured.getpeercert() or {}).get("subject", ()) for field in fields
+            ]
+            certificate = secured.getpeercert(binary_form=True)
+        if not certificate or not any(("organizationalUnitName", role) in subject for role in self._roles):
+            raise ConnectionError(f"its certificate is not a {self._roles[0]}'s")
+        is_known = certificate in self._met
+        self._met.add(certificate)
+        return int(is_known)
+
+
+def is_unpinned(message: str) -> bool:
+    """Whether gRPC gives this message for a server whose certificate it was not told to trust."""
+    return "CERTIFICATE_VERIFY_FAILED" in message

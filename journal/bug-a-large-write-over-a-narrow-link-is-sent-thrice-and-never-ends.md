@@ -1,13 +1,11 @@
 # A large write over a narrow link was sent thrice, and never ended
 
-**Found by** an independent, model-run test of the clients and connectors. `9552655c` has it too.
+**Found by** an independent, model-run test of the clients and connectors.
 
-**How it showed.** A transaction of 2 MB over 4 Mbit/s always ended as unknown after ten seconds, although the link carries it in four.
+**How it showed.** A transaction of 2 MB on an uplink of 4 Mbit/s always ended as unknown, and was never written.
 
-**Cause.** The node seemed silent while the request was on its way. So the call went to both other replicas too, and the three copies shared the link.
+**Cause.** The node looked silent while the request was leaving, so three copies shared the link.
 
-**Fix.** A socket does not show when bytes have left. So the Rust client gives a request the time that it takes at 2 Mbit/s before another node gets it, but at most half of what is left.
+**Fix.** [One rule for large messages](bug-a-scan-over-a-narrow-link-is-fetched-thrice-and-never-ends.md) now holds in all four clients. Counting the bytes that leave would not do, since the system's buffers take megabytes at once. So a request gets a second for each 256 KB, and a large write to a frozen node fails over that much later.
 
-**Cost.** A large write leaves a frozen node later, by 4 s for each megabyte.
-
-**Test.** `a_large_request_gets_time_to_leave_before_it_is_sent_again`, and the script of this name.
+**Test.** `conformance/test_narrow_links.py`, for every client, and the script of this name in `testing/reproductions/clients`.

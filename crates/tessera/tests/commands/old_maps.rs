@@ -1,12 +1,15 @@
 //! Commands whose first address is that of a node that is cut off.
 #![cfg(target_os = "linux")]
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use tempfile::TempDir;
 use tessera_archive::{Archive, Options};
 use tessera_node::ArchivedSettings;
 
 use crate::folders::kill;
 use crate::harness::{Dev, Ended, Process, eventually, free_ports, preload, strings};
+use crate::relay::relay;
 
 fn port(dev: &Dev, name: &str, field: &str) -> String {
     dev.text(name, field).rsplit(':').next().unwrap().into()
@@ -96,4 +99,17 @@ fn no_command_judges_by_an_old_map() {
     dev.run(&format!("range merge {middle}")).succeeds();
     dev.run("cert revoke mallory --undo").succeeds();
     dev.run("range merge 99").fails(4, "there is no range 99");
+}
+
+/// The forwarded port passes no request after the change.
+#[test]
+fn a_command_ends_though_no_node_gives_the_map_that_has_its_change() {
+    let (dev, is_closed) = (Dev::start("--nodes 3 --ranges 1"), AtomicBool::new(false));
+    let address = relay("127.0.0.1:0", dev.address(), move |piece, _| {
+        !is_closed.fetch_or(piece.windows(8).any(|it| it == b"boundary"), Relaxed)
+    });
+    let line = format!("range split boundary --addr {address}");
+    dialling_only(&dev, address.rsplit(':').next().unwrap(), line.split(' '))
+        .wait()
+        .fails(5, "see `tessera status`");
 }

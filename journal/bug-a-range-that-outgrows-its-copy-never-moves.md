@@ -35,7 +35,8 @@ The source still reads the rows that it leaves out. No message or format changes
 Outcomes that have no version, as those of declined payments, cannot be left out.
 
 A learner gets each write twice, as a share and in the tail. Over a link that cannot carry both, its copy is still given up.
-`a_repair_ends_although_its_link_cannot_carry_the_writes_twice` is expected to fail.
+`a_repair_ends_although_its_link_cannot_carry_the_writes_twice` is expected to fail. Having coordinators send a learner no shares
+while its echoes took over 40 ms, or over 5 ms, did not make it pass, and was undone. Why it did not was not traced.
 
 ## Tests
 

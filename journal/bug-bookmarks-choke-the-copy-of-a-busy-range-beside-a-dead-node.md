@@ -31,8 +31,17 @@ The receiver holds up to eight chunks and their tail in memory until a bookmark 
 ## What is left
 
 A range that depends on its receiver still forgets nothing until the copy ends. If that takes long enough, memory fills and
-writes are refused, as in `9552655c` at 60 Mbit/s. No fix was tried.
+writes are refused, as in `9552655c` at 60 Mbit/s.
 `a_range_takes_writes_for_as_long_as_the_copy_that_it_depends_on_lasts` is expected to fail.
+
+**A fix that failed.** A receiver with holes was made to replay its source's blocks during the copy, and to forget what its
+source had. That script then passed. But the receiver has no rows to apply those writes to, so its records were their only
+second copy. In a new script the absent replica returns, and the source's disk dies before the copy ends. The range recovers
+every confirmed write as it is, and with the change it never answered again. So the change was undone, and
+`writes_that_are_confirmed_during_such_a_copy_outlast_its_source` stays as a guard. It had also needed an exception to the rule
+that nobody replays an effect which only one replica has found.
+
+A cure must move both replicas' records to their disks without forgetting them. That was not tried.
 
 ## Test
 

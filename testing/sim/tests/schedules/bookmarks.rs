@@ -134,6 +134,27 @@ fn a_range_takes_writes_for_as_long_as_the_copy_that_it_depends_on_lasts() {
     }
 }
 
+/// Why it forgets nothing: the records of 3 are the second copy of those writes.
+#[test]
+fn writes_that_are_confirmed_during_such_a_copy_outlast_its_source() {
+    let mut cluster = Script::with(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
+    cluster.commit(2, &["k0"]);
+    cluster.lose_rows(3, 1);
+    [1, 2].into_iter().for_each(|source| cluster.hang_chunks(source, ms(20_000)));
+    cluster.start(3);
+    cluster.run_for(ms(1000));
+    let away = cluster.isolate(&[1]);
+    for _ in 0..20 {
+        cluster.commit(2, &["k0"]);
+        cluster.run_for(ms(500));
+    }
+    let confirmed = cluster.read(2, "k0");
+    cluster.destroy(2);
+    cluster.lift(away);
+    cluster.run_for(ms(30_000));
+    assert_eq!(cluster.read(1, "k0"), confirmed);
+}
+
 /// No replay writes them again.
 pub fn with_lists_on_disk() -> Script {
     let mut plan = plan(&[&[1, 2, 3]]);

@@ -21,18 +21,22 @@ their map. It may use no message of version 8 for that, so the question is an ap
 that cannot exist. It takes no map whose history has another hash for its own epoch. It exits as before once the system range
 has confirmed that the cluster is at version 7, or if no map can be written without it.
 
-A peer that last heard a member at the address from which its empty namesake applies has the map corrected first. Other
-seeds still refuse meanwhile, so a node that has just set that member's disk aside takes no refusal as final until 30
-seconds have passed without a packet for that member.
+## What failed
+
+**The second case is open.** For a while, a peer that last heard a member at the address from which its empty namesake applied
+had the map corrected. An independent, model-run test of that fix showed that one broken link and an old copy could then end a
+node that ran and was heard by three peers (`an-old-copy-ends-a-running-node-that-one-peer-cannot-reach.py`). A pause of two
+seconds did as well, so asking more peers would not have been enough. That is worse than a refusal, and the change was undone.
+`an_old_copy_at_another_address_does_not_take_its_nodes_name` guards against it.
 
 ## Cost
 
 A node that has really moved too early waits, with a warning in its log, if the system range is down or it reaches only nodes
-of 0.8.0. If every peer that heard the old disk restarts before the map is corrected, the empty node is refused as before.
+of 0.8.0.
 
 ## Tests
 
 The script, and in `schedules/addresses.rs` the former expected failure
-`a_node_that_has_missed_the_finalizing_returns_at_a_new_address`,
-`a_seed_that_has_missed_the_finalizing_too_does_not_end_a_node_at_a_new_address` and
-`a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_again`.
+`a_node_that_has_missed_the_finalizing_returns_at_a_new_address` and
+`a_seed_that_has_missed_the_finalizing_too_does_not_end_a_node_at_a_new_address`.
+`a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_again` is expected to fail.

@@ -99,7 +99,7 @@ pub enum Change {
     },
     /// Since version 8.
     VerifyAllWrites(bool),
-    /// The member was started at other addresses than the map shows. It proposes that, or a peer for its empty disk. Since version 8.
+    /// The member was started at other addresses than the map shows. Only it proposes that. Since version 8.
     Readdress {
         node: NodeId,
         peer_address: Address,
@@ -189,11 +189,7 @@ impl Vacancy {
     }
 
     pub fn requests_map_after(self) -> Option<Epoch> {
-        self.replaces(Self::NOBODY).then_some(Epoch(self.removals))
-    }
-
-    pub fn replaces(self, node: NodeId) -> bool {
-        self.namesake == Some(node)
+        (self.namesake == Some(Self::NOBODY)).then_some(Epoch(self.removals))
     }
 }
 

@@ -32,8 +32,6 @@ pub(crate) struct Applicant {
     /// The most that any offer has told of. A place in an older map may have been removed, and applied for again.
     removals: u64,
     started_at: Instant,
-    /// When a packet for its namesake last came here, or else when it started.
-    addressed_at: Instant,
     /// The earlier disks of this node, oldest first. An operator can take back the latest, which then offers the others.
     shelved: Vec<Shelved>,
 }
@@ -63,7 +61,6 @@ impl Applicant {
             vacancy: Vacancy::default(),
             removals: 0,
             started_at,
-            addressed_at: started_at,
             shelved,
         }
     }
@@ -86,28 +83,17 @@ impl Applicant {
         match contents {
             Contents::Invite(map) if self.may_join(&map) => return self.join(*map, vec![]),
             Contents::InviteLate(map, hashes) if self.may_join(&map) => return self.join(*map, hashes),
-            Contents::Packet(packet) => {
-                if self.vacancy.replaces(packet.to) {
-                    self.addressed_at = self.now.monotonic;
-                }
-                self.contact = Some(packet.reply_to);
-            }
+            Contents::Packet(packet) => self.contact = Some(packet.reply_to),
             Contents::Offer(vacancy) if vacancy != self.vacancy => {
                 (self.vacancy, self.apply_at) = (vacancy, self.now.monotonic);
                 self.removals = self.removals.max(vacancy.removals);
             }
-            Contents::Refuse(token, refusal) if token == self.candidate.token && !self.may_be_expected() => {
+            Contents::Refuse(token, refusal) if token == self.candidate.token => {
                 self.output.exit = Some(Exit::Refused(refusal))
             }
             _ => {}
         }
         None
-    }
-
-    /// Its namesake has set its disk aside here, and a peer that knows so may yet have the map corrected.
-    fn may_be_expected(&self) -> bool {
-        self.shelved.last().is_some_and(|disk| self.vacancy.replaces(disk.member))
-            && self.now.monotonic - self.addressed_at < self.config.timing.correction_patience()
     }
 
     fn may_join(&self, map: &Map) -> bool {

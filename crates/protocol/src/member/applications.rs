@@ -3,7 +3,7 @@
 //! A refusal ends its node for good, and this member's map may be old. So it leaves only once the system range has
 //! confirmed the map.
 
-use tessera_map::{Candidate, Change, ClusterVersion, Profile, Refusal, Vacancy};
+use tessera_map::{Candidate, Change, ClusterVersion, Refusal, Vacancy};
 use tessera_model::Epoch;
 
 use super::Member;
@@ -22,8 +22,6 @@ impl Member {
             self.invitation(Epoch(0))
         } else if offered != vacancy {
             Contents::Offer(offered)
-        } else if let Some(correction) = self.overdue_correction(&candidate.profile) {
-            return self.request_changes(vec![correction]);
         } else {
             let join = Change::Join { candidate, vacancy };
             return match map.draft([&join]).1.remove(0) {
@@ -34,16 +32,6 @@ impl Member {
             };
         };
         self.context.output.envelopes.push((address, Envelope(answer)));
-    }
-
-    /// The candidate's namesake last wrote from the candidate's address, and has lost its disk before it could tell the map.
-    pub(super) fn overdue_correction(&self, profile: &Profile) -> Option<Change> {
-        let Profile { name, peer_address, client_address, .. } = profile.clone();
-        let namesake = self.context.map.member_named(&name)?;
-        let has_moved_there = self.context.map.version() >= ClusterVersion::V8
-            && namesake.profile.peer_address != peer_address
-            && *self.context.node.links.get(namesake.id)?.address() == peer_address;
-        has_moved_there.then_some(Change::Readdress { node: namesake.id, peer_address, client_address })
     }
 
     /// From a member whose map is of version 7. Until the upgrade is finalized nobody moves, so it can learn the rest by packets.

@@ -37,9 +37,7 @@ impl Member {
             Contents::Packet(packet) if packet.is_possible() => self.on_packet(packet),
             Contents::Apply(candidate, vacancy) => self.on_application(*candidate, vacancy),
             Contents::Reclaim(candidate, vacancy, seeds) => {
-                if self.context.map.recognises(&candidate.profile, &seeds)
-                    || self.overdue_correction(&candidate.profile).is_some()
-                {
+                if self.context.map.recognises(&candidate.profile, &seeds) {
                     self.on_application(*candidate, vacancy)
                 }
             }

@@ -308,8 +308,9 @@ fn an_empty_disk_at_a_new_address_is_refused_while_its_name_is_taken() {
     cluster.finish();
 }
 
-/// Its seed has never heard it there.
+/// An open bug. See the README. Its peers cannot tell it from an old copy beside a node that they do not reach.
 #[test]
+#[should_panic(expected = "has_rejoined_at_its_new_address")]
 fn a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_again() {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.back_up(2);
@@ -341,4 +342,21 @@ fn a_seed_that_has_missed_the_finalizing_too_does_not_end_a_node_at_a_new_addres
     cluster.lift(cut);
     cluster.run_until(|cluster| cluster.report(2).serving);
     cluster.finish();
+}
+
+/// The node itself may only be paused or cut off.
+#[test]
+fn an_old_copy_at_another_address_does_not_take_its_nodes_name() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.back_up(2);
+    restart(&mut cluster, &[2]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(ms(5000));
+    cluster.roll_back(2);
+    cluster.renumber(2);
+    cluster.cut(&[2], &Vec::from_iter(3..=OPERATOR));
+    cluster.start(2);
+    cluster.run_until(|cluster| cluster.is_running(2) && cluster.report(2).candidate);
+    cluster.run_until(|cluster| !cluster.is_running(2) || !cluster.map().is_present(NodeId(2)));
+    assert!(cluster.map().is_present(NodeId(2)));
 }

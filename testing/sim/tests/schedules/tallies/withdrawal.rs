@@ -89,8 +89,15 @@ struct StuckRead {
 
 impl StuckRead {
     fn new(guards: Vec<Guard>) -> Self {
-        let mut cluster =
-            opened(Plan { backlog_bytes: 1 << 20, ..plan(&[&[1, 2, 3], &[5, 6, 7]]).without_delegates() });
+        Self::under(Versions::Newest, guards)
+    }
+
+    fn under(versions: Versions, guards: Vec<Guard>) -> Self {
+        let mut cluster = opened(Plan {
+            backlog_bytes: 1 << 20,
+            versions,
+            ..plan(&[&[1, 2, 3], &[5, 6, 7]]).without_delegates()
+        });
         let slow = cluster.hold(|parcel| parcel.from.0 == 8 && (5..=7).contains(&parcel.to.0));
         cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Prepare(_))));
         add(&mut cluster, 8, &[("k0", 7), ("k1", 7)]);
@@ -128,7 +135,6 @@ impl StuckRead {
     }
 }
 
-/// `Q6-answers-withdrawn`.
 #[test]
 fn a_read_that_was_passed_is_not_answered_from_a_replica_that_does_not_know() {
     let mut story = StuckRead::new(vec![]);
@@ -136,13 +142,24 @@ fn a_read_that_was_passed_is_not_answered_from_a_replica_that_does_not_know() {
     story.finish();
 }
 
-/// `Q6-confirms-only-commits`. Only a balance of 107 gets as far as the second guard.
+/// Only a balance of 107 gets as far as the second guard.
 #[test]
 fn a_read_that_was_passed_does_not_say_which_guard_has_failed() {
     let guard = |test| Guard { key: Key::new("k0"), test };
     let mut story = StuckRead::new(vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]);
     story.pass();
     story.finish();
+}
+
+/// `Q6-answers-withdrawn`, `Q6-confirms-only-commits`. Under version 8, one replica's results are enough for a read.
+#[test]
+fn a_read_that_was_passed_is_not_answered_under_version_8_either() {
+    let guard = |test| Guard { key: Key::new("k0"), test };
+    for guards in [vec![], vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]] {
+        let mut story = StuckRead::under(Versions::Previous, guards);
+        story.pass();
+        story.finish();
+    }
 }
 
 /// The coordinator's address leads to a new incarnation while U passes R, and then to the old one again, which hears only 3.

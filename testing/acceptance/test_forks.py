@@ -43,9 +43,13 @@ stopped = {int(pid) for pid in sys.argv[3:]}
 other = Client(sys.argv[1], timeout=600)
 for pid in stopped:
     os.kill(pid, signal.SIGSTOP)
-other._cluster.follow()
-while not _forks.forks._uses:
-    time.sleep(0.01)
+# A node may answer once more before it stops.
+while True:
+    uses = set(_forks.forks._uses)
+    other._cluster.follow()
+    time.sleep(0.3)
+    if uses & set(_forks.forks._uses):
+        break
 os.register_at_fork(after_in_parent=lambda: [os.kill(pid, signal.SIGCONT) for pid in stopped])
 """
 WORKS, IS_REFUSED = "COMMITTED COMMITTED 0 2", "COMMITTED refused 0 1"

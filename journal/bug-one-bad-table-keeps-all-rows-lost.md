@@ -41,4 +41,4 @@ Its blocks could be found again by their checksums. But only the end says whethe
 
 All rows stay lost while the newest table of notes cannot be opened, since no other says how far the rows go. The mark before it is of use only while the journal still goes back to it, and says nothing of the batches that came later.
 
-`the_sound_blocks_of_a_table_whose_end_stays_bad_give_their_rows_back` and `the_newest_table_of_notes_that_stays_bad_costs_no_row` are expected to fail.
+Both now hold only for a table that has no [spare of its end](bug-a-table-whose-end-stays-bad-keeps-its-rows-lost.md).

@@ -127,7 +127,9 @@ impl Node {
     pub fn hide(&mut self, name: &str, bytes: &[u8]) -> Fault {
         self.disk.store = None;
         let has_them = |file: &PathBuf| fs::read(file).is_ok() && find(file, bytes).is_some();
-        Fault::new(&self.disk.files("rows-v2", name).into_iter().rfind(has_them).unwrap(), ALL)
+        let file = self.disk.files("rows-v2", name).into_iter().rfind(has_them).unwrap();
+        drop_spare_end(&file);
+        Fault::new(&file, ALL)
     }
 
     pub fn has_lost_rows(&self) -> bool {

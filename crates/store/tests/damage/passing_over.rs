@@ -8,7 +8,7 @@ use super::*;
 const BLOCK_BYTES: usize = 32 << 10;
 
 /// The journal is trimmed, and the node is stopped.
-fn node_after(steps: impl IntoIterator<Item = Step>) -> Node {
+pub fn node_after(steps: impl IntoIterator<Item = Step>) -> Node {
     let mut node = Node::new();
     for step in steps {
         node.write(step).unwrap();
@@ -19,7 +19,7 @@ fn node_after(steps: impl IntoIterator<Item = Step>) -> Node {
     node
 }
 
-fn tables_with(node: &Node, bytes: &[u8]) -> Vec<PathBuf> {
+pub fn tables_with(node: &Node, bytes: &[u8]) -> Vec<PathBuf> {
     node.disk.files("rows-v2", ".sst").into_iter().filter(|table| find(table, bytes).is_some()).collect()
 }
 
@@ -171,21 +171,4 @@ fn no_row_is_ever_wrong_whichever_tables_are_missing() {
 
 fn is_given_up(place: &std::io::Result<fs::DirEntry>) -> bool {
     place.as_ref().unwrap().path().to_string_lossy().ends_with("rows-v2")
-}
-
-/// A stated limit: only its end says where a table's blocks are, and whether it has tombstones. See docs/promises.md.
-#[test]
-#[should_panic(expected = "its rows stay lost")]
-fn the_sound_blocks_of_a_table_whose_end_stays_bad_give_their_rows_back() {
-    assert_eq!(cost_of_harm_to_a_table(Node::new(), 2, |table| flip(table, -20)), 0, "its rows stay lost");
-}
-
-/// The same open bug. No other table says how far the rows go.
-#[test]
-#[should_panic(expected = "its rows stay lost")]
-fn the_newest_table_of_notes_that_stays_bad_costs_no_row() {
-    let mut node = node_after([]);
-    flip(&tables_with(&node, b"reach").pop().unwrap(), -20);
-    node.start();
-    assert!(!node.has_lost_rows(), "its rows stay lost");
 }

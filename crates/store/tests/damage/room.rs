@@ -282,7 +282,7 @@ fn lost_rows_that_were_cleared_come_back_with_their_later_writes() {
     let table = disk.tables().remove(0);
     let (original, place) = (disk.folder.path().join("original"), find(&table, b"rocksdb.").unwrap() - 30);
     fs::hard_link(&table, &original).unwrap();
-    flip(&original, place);
+    flip(&table, place);
     disk.reopen(&[]);
     assert_eq!(disk.count_lost(), ROWS as usize);
     disk.write(StoreEdit::Write(put(0..10, 3))).unwrap();

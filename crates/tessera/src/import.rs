@@ -1,6 +1,7 @@
 //! `tessera import`: the lines of an export, or the rows of a quiet cluster, made into a new archive.
 
 mod cluster;
+mod traffic;
 
 use std::borrow::Cow;
 use std::fs::File;
@@ -47,7 +48,9 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "file")]
     #[arg(value_parser = crate::address::listed::<CLIENT_PORT>)]
     from_cluster: Vec<String>,
-    /// Go on though that cluster's system range has no majority. Its latest revocations may then be lost
+    /// Go on though that cluster's system range has no majority, or its nodes cannot tell other readers from writers
+    ///
+    /// Its latest revocations, or a row that a writer moves, may then be lost.
     #[arg(long, requires = "from_cluster")]
     force: bool,
     /// Where there is no archive yet: file:///FOLDER, or s3://BUCKET/PREFIX with the usual AWS_* variables

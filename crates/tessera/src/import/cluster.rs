@@ -3,7 +3,6 @@
 //! Each page is a transaction of its own, so the pages make one state only if nothing is written. To be sure of that,
 //! all rows are read twice. Both passes may miss a row that comes and goes, so the nodes must have been sent no write either.
 
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
@@ -13,9 +12,10 @@ use tessera_api::{decode_map, pb};
 use tessera_archive::Import;
 use tessera_client::{Client, Entry, Options, Pages, Range, Scan};
 use tessera_model::{ClusterId, Version};
-use tessera_node::{ArchivedSettings, Traffic};
+use tessera_node::ArchivedSettings;
 use tokio::runtime::Handle;
 
+use super::traffic::Requests;
 use crate::backup::Counts;
 use crate::certificate;
 use crate::cluster::{Cluster, PATIENCE, ask_each};
@@ -44,16 +44,16 @@ pub fn read(
         Exit::Refused.because(format!("{sign}; stop all writers, and run this again. Nothing was written"))
     };
 
-    let count_writes =
-        || source.as_ref().map(|it| Handle::current().block_on(count_writes(it))).unwrap_or_default();
-    let before = count_writes();
-    let first = scan(&client, &routing.ranges, &hasher, |Entry { key, value, version }| {
+    let requests =
+        || source.as_ref().map(|it| Handle::current().block_on(Requests::of(it))).unwrap_or_default();
+    let (before, mut reads) = (requests(), 0);
+    let first = scan(&client, &routing.ranges, &hasher, &mut reads, |Entry { key, value, version }| {
         let version =
             version[..].try_into().ok().map(Version::from_bytes).context("a row's version is malformed")?;
         Ok(import.push(counts.add_input(), key, value, version)?)
     })?;
     note("reading all rows again, to be sure that none has changed");
-    let second = scan(&client, &routing.ranges, &hasher, |_| {
+    let second = scan(&client, &routing.ranges, &hasher, &mut reads, |_| {
         counts.add_input();
         Ok(())
     })?;
@@ -61,14 +61,18 @@ pub fn read(
         let start = escape(&routing.ranges[index].start);
         return Err(unquiet(format!("the range from \"{start}\" changed while it was read")));
     }
-    let mut after = count_writes();
-    after.retain(|start, _| before.contains_key(start));
-    if let Some(((name, _), _)) = after.iter().find(|(start, writes)| before[start] != **writes) {
+    let requests = requests().since(&before);
+    if requests.may_hide_writes(reads + client.counters().resends) && !force {
+        return Err(Exit::Refused.because(
+            "another client has used the cluster meanwhile, and these nodes' release cannot tell whether it wrote; \
+             stop all writers and readers, or add --force if it only reads. Nothing was written",
+        ));
+    } else if let Some(name) = requests.written_to() {
         return Err(unquiet(format!("{name} was sent a write while the rows were read")));
     }
     if let Some(mut source) = source {
         let names = source.present().map(|member| &member.profile.name);
-        let unwatched = some_of(names.filter(|&name| after.keys().all(|(other, _)| other != name)));
+        let unwatched = some_of(names.filter(|&name| !requests.has(name)));
         if !unwatched.is_empty() {
             note(format_args!(
                 "warning: {unwatched} cannot tell whether they were sent writes, so a row that moved between keys may be missing"
@@ -83,14 +87,6 @@ pub fn read(
         ArchivedSettings::add_to(import, &source.map);
     }
     Ok(())
-}
-
-/// By the name and the start of each node that answers, and whose release counts them.
-async fn count_writes(cluster: &Cluster) -> BTreeMap<(String, Option<u32>), u64> {
-    let request = pb::ReportRequest { brief: true };
-    let reports = ask_each(cluster.addresses(), PATIENCE, async |admin| admin.report(request).await).await;
-    let count = |it: pb::ReportResponse| Some(((it.name, it.life), *it.counters.get(Traffic::WRITES)?));
-    reports.into_iter().flatten().filter_map(count).collect()
 }
 
 /// The map says who is shut out. `None` if it is of a build from before format 7, which could revoke no client.
@@ -113,17 +109,23 @@ async fn open(addresses: &[String]) -> Result<Option<Cluster>> {
     Ok(None)
 }
 
-/// Returns the sum of the hashes of each range's rows.
+/// Returns the sum of the hashes of each range's rows, and counts its requests.
 fn scan(
     client: &Client,
     ranges: &[Range],
     hasher: &RandomState,
+    reads: &mut u64,
     mut take: impl FnMut(&Entry) -> Result<()>,
 ) -> Result<Vec<u64>> {
     let pages_of = |(index, range): (usize, &Range)| {
         let end = ranges.get(index + 1).map_or(&[][..], |next| &next.start);
-        let next =
-            move |mut pages: Pages| async move { Ok(pages.next().await?.map(|page| ((index, page), pages))) };
+        let next = move |mut pages: Pages| async move {
+            if !pages.has_more() {
+                return Ok(None);
+            }
+            let page = pages.next().await?.unwrap_or_default();
+            Ok(Some(((index, page), pages)))
+        };
         stream::try_unfold(client.scan(Scan::new(&range.start, end).limit(PAGE_ROWS)), next).boxed()
     };
     let mut pages = stream::iter(ranges.iter().enumerate()).flat_map_unordered(RANGES_AT_ONCE, pages_of);
@@ -131,6 +133,7 @@ fn scan(
     while let Some((index, page)) =
         Handle::current().block_on(pages.try_next()).map_err(|error| failure(error, None))?
     {
+        *reads += 1;
         for entry in &page {
             sums[index] =
                 sums[index].wrapping_add(hasher.hash_one((&entry.key, &entry.value, &entry.version)));

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tessera_api::{name_of, pb};
 use tessera_console::ArchiveHealth;
-use tessera_model::{Epoch, Key, NodeId, Span, Timestamp};
+use tessera_map::Map;
+use tessera_model::{Key, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 use tonic::Code;
 
@@ -32,6 +33,13 @@ enum Risk {
     Unknown,
 }
 
+/// Which logs count. Another command may be counting on a leaver that answers, so that one must not count on other leavers.
+#[derive(Clone, Copy, PartialEq)]
+enum Logs {
+    OfAll,
+    OfHolders,
+}
+
 /// Gives the nodes a few ticks to ship. One that `is_drained` must ship all that it has.
 async fn assess(cluster: &Cluster, leavers: &[NodeId], is_drained: bool) -> Result<Risk> {
     let Some(archive) = cluster.map.archive().filter(|_| !leavers.is_empty()) else {
@@ -39,15 +47,17 @@ async fn assess(cluster: &Cluster, leavers: &[NodeId], is_drained: bool) -> Resu
     };
     let (deadline, mut now) = (Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5), None);
     loop {
-        let report = cluster.reports(|node| is_drained && leavers == [node]).await.remove(&leavers[0]);
+        let reports = cluster.reports(|node| leavers.contains(&node)).await;
+        let report = reports.into_values().find(|report| !report.candidate);
+        let logs = if report.is_some() { Logs::OfHolders } else { Logs::OfAll };
         let is_late = Instant::now() >= deadline;
-        let risk = match report.filter(|report| !report.candidate).map(|report| report.archive) {
+        let risk = match report.filter(|_| is_drained).map(|report| report.archive) {
             Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
             // One that has missed its drain cannot tell.
             Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
             // It is starting, and will tell soon.
             Some(None) if !is_late => Risk::Unaccounted,
-            _ => risk_without(cluster, leavers, &mut now).await?,
+            _ => risk_without(cluster, leavers, logs, &mut now).await?,
         };
         if matches!(risk, Risk::None | Risk::Unknown) || is_late {
             return Ok(risk);
@@ -62,23 +72,30 @@ async fn assess_drained(cluster: &Cluster, name: &str) -> Result<Risk> {
 
 /// Whether the archive and the other nodes' logs lack writes that these nodes may have by that time.
 pub async fn may_have_last_copy(cluster: &Cluster, nodes: &[NodeId], now: Timestamp) -> Result<bool> {
-    Ok(!nodes.is_empty() && risk_without(cluster, nodes, &mut Some(now)).await? == Risk::Unaccounted)
+    Ok(!nodes.is_empty()
+        && risk_without(cluster, nodes, Logs::OfAll, &mut Some(now)).await? == Risk::Unaccounted)
 }
 
 /// A node of release 0.8.0 cannot tell what its log has. So beside one, all writes up to `now` must be found without it.
-async fn risk_without(cluster: &Cluster, leavers: &[NodeId], now: &mut Option<Timestamp>) -> Result<Risk> {
+async fn risk_without(
+    cluster: &Cluster,
+    leavers: &[NodeId],
+    logs: Logs,
+    now: &mut Option<Timestamp>,
+) -> Result<Risk> {
     let others = cluster.present().filter(|member| !leavers.contains(&member.id));
-    let mut others = Vec::from_iter(others.map(|member| &member.profile.client_address));
+    let mut others = Vec::from_iter(others);
     fastrand::shuffle(&mut others);
     let debtors = Vec::from_iter(leavers.iter().map(|node| node.0));
     let request = |reads_archive| pb::FindWritesRequest { debtors: debtors.clone(), reads_archive };
-    let answers = ask_each(&others, PATIENCE, async |admin| admin.find_writes(request(false)).await).await;
+    let addresses = others.iter().map(|member| &member.profile.client_address);
+    let answers = ask_each(addresses, PATIENCE, async |admin| admin.find_writes(request(false)).await).await;
     let (mut all, mut readers, mut has_old_nodes) = (vec![], vec![], false);
-    for (address, answer) in others.iter().zip(answers) {
+    for (member, answer) in others.iter().zip(answers) {
         match answer {
             Ok(found) => {
-                all.push(found);
-                readers.push(address);
+                all.push((member.id, found));
+                readers.push(&member.profile.client_address);
             }
             Err(status) if status.code() == Code::Unimplemented => has_old_nodes = true,
             Err(status) if status.code() == Code::PermissionDenied => {
@@ -87,7 +104,7 @@ async fn risk_without(cluster: &Cluster, leavers: &[NodeId], now: &mut Option<Ti
             Err(_) => {}
         }
     }
-    let mut kept = kept_by(&all, cluster.map.epoch());
+    let mut kept = kept_by(&all, logs, &cluster.map);
     if has_old_nodes {
         let Some(address) = readers.first() else { return Ok(Risk::Unknown) };
         if now.is_none() {
@@ -97,7 +114,7 @@ async fn risk_without(cluster: &Cluster, leavers: &[NodeId], now: &mut Option<Ti
         now.inspect(|&now| kept.add(&Region { span: Span::data(), times: now..Timestamp::MAX }));
     }
     let is_safe = |found: &pb::FindWritesResponse| regions_of(&found.lacking).without(&kept).is_empty();
-    if all.iter().any(is_safe) {
+    if all.iter().any(|(_, found)| is_safe(found)) {
         return Ok(Risk::None);
     }
     for address in readers.iter().take(READERS_MAX) {
@@ -112,10 +129,19 @@ async fn risk_without(cluster: &Cluster, leavers: &[NodeId], now: &mut Option<Ti
 
 /// A replica that lags may take a copy, and never log what it expects. So that counts only for times that no log has whole yet,
 /// and only from a node whose map is this new.
-fn kept_by(all: &[pb::FindWritesResponse], epoch: Epoch) -> Regions {
-    let secured = regions_of(all.iter().flat_map(|found| &found.secured));
+fn kept_by(all: &[(NodeId, pb::FindWritesResponse)], logs: Logs, map: &Map) -> Regions {
+    let mut secured = Regions::default();
+    for (node, found) in all {
+        let held = map
+            .held_by(*node)
+            .map(|range| Region { span: range.span.clone(), times: Timestamp(0)..Timestamp::MAX });
+        let logged = regions_of(&found.secured);
+        let ignored =
+            if logs == Logs::OfHolders { logged.without(&held.collect()) } else { Regions::default() };
+        logged.without(&ignored).iter().for_each(|region| secured.add(&region));
+    }
     let past = secured.iter().map(|Region { span, times }| Region { span, times: Timestamp(0)..times.end });
-    let current = all.iter().filter(|found| found.epoch >= epoch.0);
+    let current = all.iter().map(|(_, found)| found).filter(|found| found.epoch >= map.epoch().0);
     let expected = regions_of(current.flat_map(|found| &found.expected)).without(&past.collect());
     secured.iter().chain(expected.iter()).collect()
 }

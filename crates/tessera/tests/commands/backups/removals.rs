@@ -91,6 +91,9 @@ fn a_stolen_node_takes_the_last_copy_of_no_write_with_it_unless_that_is_forced()
     dev.run("put a/alice 100").succeeds();
     let drains = old.map(|name| dev.spawn(["node", "drain", name]));
     drains.into_iter().for_each(|mut drain| drop(drain.wait().succeeds()));
+    for mut removal in old.map(|name| dev.spawn(["node", "remove", name, "--stolen"])) {
+        removal.wait().fails(4, "may have the last copy of unshipped writes");
+    }
     old.into_iter().for_each(|name| kill(&dev, name));
     dev.run("node remove n4 --stolen").fails(4, "may have the last copy of unshipped writes");
     dev.run("node remove n4 --force").succeeds();

@@ -35,3 +35,14 @@ A start counts as active once any of its replicas goes on, even as a learner.
 
 **Tests.** `idle_starts.rs` in the schedules, with the mutants in `idle-starts.toml`, `the_right_disk_keeps_its_place_after_an_old_one_has_only_waited`, which was expected to fail, and on real processes
 `the_right_folder_keeps_its_place_after_an_old_one_has_waited_there`. The tests that used this bug to get a sound disk set aside now play at version 8.
+
+`random_starts_on_the_wrong_disk_lose_no_write_and_halt_no_range` plays 100 random stories. About 4,600 lost no write and halted no range, with about one start passed over in each. Those 100 catch none of four mutants of this rule that were tried, so they are weak evidence.
+No seed failed among 4,600 new ones with old disks, absences and homecomings, in which 634 starts were passed over. Of those seeds, 1,400 had an upgrade.
+
+## What a test of the fix found
+
+An independent, model-run test lost no write, and found two more cases of the kind. Version 0.8.0 has both.
+
+- **A trusted disk was ignored.** The only peer that had met two starts of a copy told another of their numbers, and died. That other then dropped all that the right disk said, as coming from an earlier incarnation, even after `tessera node trust`.
+  The word now has the node start again above every number that it has been told of. `a_trusted_disk_is_heard_by_a_peer_that_was_only_told_of_later_starts` shows it. Without a word the node does not do that, since a machine that was left running could then outnumber its successor.
+- **A copy that goes on in one range still halts the ranges in which it only waited.** Idleness belongs to the whole start. This is open, and no fix has been tried. A start would have to name the ranges in which it has gone on, and a halt would have to await the witnesses of the others.

@@ -98,8 +98,10 @@ fn a_kill_does_not_bring_back_the_proof_that_a_reboot_has_ended() {
     cluster.back_up(2);
     cluster.commit(1, &["k0"]);
     restore(&mut cluster);
+    let apart = cluster.cut(&[2], &SYSTEM);
     cluster.run_for(ms(100));
     cluster.kill(2);
+    cluster.lift(apart);
     cluster.start(2);
     has_both_writes_or_refuses(&mut cluster);
     cluster.finish();

@@ -155,6 +155,30 @@ fn a_start_that_went_on_after_it_was_last_seen_idle_is_not_passed_over_without_i
     cluster.finish();
 }
 
+/// Only 2 meets the copy's starts, and 3 learns of them from it.
+#[test]
+fn a_trusted_disk_is_heard_by_a_peer_that_was_only_told_of_later_starts() {
+    let mut cluster = Script::with(Plan::unattended(3, &[&[1, 2, 3]]));
+    cluster.commit(1, &["k0"]);
+    [3, 1].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.back_up(1);
+    cluster.swap_disks(1);
+    cluster.swap_machines(1);
+    restart_often(&mut cluster, 1, 3);
+    cluster.swap_machines(1);
+    cluster.run_for(ms(10));
+    cluster.start(3);
+    assert!(serves(&mut cluster, 3));
+    cluster.kill(2);
+    cluster.run_for(ms(10));
+    change_folders(&mut cluster);
+    assert!(!serves(&mut cluster, 1));
+    cluster.overrule(1, cluster.word_for(1));
+    assert!(serves(&mut cluster, 1));
+    cluster.commit(3, &["k0"]);
+    cluster.finish();
+}
+
 /// Node 2 is started on either of two disks, amid restarts and cuts. No operator speaks.
 fn slip_at_random(seed: u64) {
     let mut dice = fastrand::Rng::with_seed(seed);

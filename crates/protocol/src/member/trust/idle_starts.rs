@@ -39,17 +39,29 @@ impl Member {
 
     /// That start may have gone on since the witness last heard it, so no replica goes on without an absent voter.
     pub(super) fn pass_over(&mut self, seen: LastSeen) {
-        let Self { context, replicas, incarnations, .. } = self;
-        let (chain, passed_over) = (&context.node.chain, &mut incarnations.passed_over);
+        let (chain, passed_over) = (&self.context.node.chain, &self.incarnations.passed_over);
         if seen.number > passed_over.number
             && passed_over.renewed_in.is_none()
             && !chain.is_reinstated_after(seen)
         {
-            let number = seen.number.max(chain.current().number) + MARGIN;
-            replicas.suspect_disk(context);
-            passed_over.renewed_in = Some(context.write(Fact::PassedOver(number)));
-            context.journal.hurry();
+            self.replicas.suspect_disk(&mut self.context);
+            self.restart_above(seen.number);
         }
+    }
+
+    /// For a disk that an operator has trusted. A peer that was only told of a later start would go on ignoring it.
+    pub(super) fn pass_over_reported_starts(&mut self) {
+        let reported = self.incarnations.latest.get(&self.context.me).copied().unwrap_or_default();
+        let is_outlived = (self.context.node.chain.current().number + 1..NUMBER_MAX).contains(&reported);
+        if is_outlived && self.context.map.version() >= ClusterVersion::V9 {
+            self.restart_above(reported);
+        }
+    }
+
+    fn restart_above(&mut self, number: u64) {
+        let number = number.max(self.context.node.chain.current().number) + MARGIN;
+        self.incarnations.passed_over.renewed_in = Some(self.context.write(Fact::PassedOver(number)));
+        self.context.journal.hurry();
     }
 
     /// The batch after which the node starts again. Until then it reads no packet, unless it has halts to pass on.

@@ -282,7 +282,11 @@ impl Member {
     /// The word for reboots is only about the past, so it does not waive a token, which a snapshot could use later.
     fn trust_disk(&mut self, worst: Trust) -> bool {
         let is_waived = worst == Trust::Suspect && self.waive_token();
-        self.replicas.trust_disk(&mut self.context, worst) || is_waived
+        let is_news = self.replicas.trust_disk(&mut self.context, worst) || is_waived;
+        if is_news && worst == Trust::Suspect {
+            self.pass_over_reported_starts();
+        }
+        is_news
     }
 
     /// Discounts what the node said before this incarnation.

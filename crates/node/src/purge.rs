@@ -73,7 +73,7 @@ impl<'a> Purge<'a> {
         let tables = self.compact(span).await?;
         self.until_gone(tables, "scans to let go of its old tables").await?;
         self.until_gone(copies, "copies of ranges to end").await?;
-        self.until_gone(log, "its change log to be archived; see `tessera backup status`").await?;
+        self.until_gone(log, "its change log to be archived; see `tessera status`").await?;
         let kept = self
             .on_disk(move |disk| {
                 let kept = [disk.store.unpurged(keep_backlog)?, disk.halves.earlier_disks()?].concat();

@@ -42,5 +42,5 @@ pub(crate) use self::headroom::headroom_to_vote;
 pub(crate) use self::queues::{Latecomers, Served, insists, yields_to_tallies};
 pub(crate) use self::requests::{Admission, Pass};
 pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};
-pub(crate) use self::stalls::{has_stalled, is_overdue, is_read_stuck, patience_with_read};
+pub(crate) use self::stalls::{has_stalled, is_attempt_stuck, is_overdue, patience_with_read};
 pub(crate) use self::weight::Burden;

@@ -114,6 +114,10 @@ impl Latecomers {
         if outlook.scans() == 0 && outlook.cells().all(|(slot, _)| slot.queue.len() == 1) {
             return Ok(());
         }
+        // A trial that cannot be withdrawn would stop all later adds, if one before it were left in doubt.
+        if insists && share.route.len() == 1 && outlook.cells().any(|(slot, _)| slot.queue.has_adds()) {
+            return Err(None);
+        }
         let (id, time) = (share.id, share.id.attempt.time);
         let place = Version { at: time, attempt: id.attempt };
         let mut behind_stuck = outlook

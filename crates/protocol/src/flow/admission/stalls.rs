@@ -21,8 +21,9 @@ pub(crate) fn has_stalled<'a>(
     waited >= context.timing.stall_age() && is_unexplained(context, ranges, waited)
 }
 
-/// The same, with less `patience`, for a read-only attempt that holds up tallies at a replica. Its coordinator may be the slow one.
-pub(crate) fn is_read_stuck(context: &Context, share: &Share, since: Instant, patience: Duration) -> bool {
+/// The same, with less `patience`, for a read-only attempt that holds up tallies at a replica, or a write that holds up a
+/// comparison. Its coordinator may be the slow one.
+pub(crate) fn is_attempt_stuck(context: &Context, share: &Share, since: Instant, patience: Duration) -> bool {
     let waited = context.now() - since;
     let ranges = share.route.iter().filter_map(|&generation| context.map.electorate(generation));
     waited >= patience

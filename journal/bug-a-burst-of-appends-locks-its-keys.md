@@ -23,7 +23,8 @@ The reproduction's burst now ends with about 1,450 refusals and no unknown outco
 ## A fix that was not enough
 
 With the last two steps alone the backlog took 61 s, and the processors were busy throughout. Only a refusal makes that
-independent of the machine. Those steps stay, because a burst over hundreds of ranges gets 64 MiB in each.
+independent of the machine. Those steps stay, because a burst over many ranges
+[gets more](bug-a-burst-of-appends-over-32-ranges-locks-its-keys-for-a-minute.md).
 
 ## Cost
 

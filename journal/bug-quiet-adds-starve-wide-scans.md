@@ -32,7 +32,7 @@ so the small reads' withdrawals kept ending the wide scan before it could be con
 ## Cost
 
 A scan over several ranges that meets an add in doubt holds the quiet adds behind it for up to 5 s, as it would hold exact ones. Reads in its ranges are not withdrawn meanwhile. Once the add is 5 s old, such scans are refused.
-Reads of named keys, and scans within one range, can still be refused for as long as some add to their keys is late.
+Reads of named keys, and scans within one range, were still refused for as long as some add to their keys was late, which was [mended later](bug-a-balance-cannot-be-read-while-one-node-adds-to-it-late.md).
 
 **Tests.** The two scripts `a_scan_over_several_ranges…`, and the mutants `Q6-wide-scans-yield` and `Q6-fences-wide-scans`.
 

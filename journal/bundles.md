@@ -29,7 +29,7 @@ The ruling sends those back if it was wrong. That alone would make each declined
 **A blocked rider.** Applying riders one by one would end the rule that an attempt is applied or not, on which floors, blocks and copies rest. So blocked riders are kept out beforehand.
 Leaving out every request whose queue is not empty would leave out the hot keys, where the last bundle still waits. Requests are instead grouped by the keys on which they would meet an attempt that may be slow.
 Voters cover the queues that the coordinator cannot see, but only for attempts that are 20 ms old, or exact adds to a hot key would be refused all the time.
-So a bundle can still be caught whole in the first 20 ms of a doubt, if it has an exact use on another node's range. It can also be caught if its debits together exceed a balance that covers each.
+Behind a younger one they [withhold their votes](bug-a-transfer-in-doubt-freezes-the-accounts-of-its-neighbours-in-a-batch.md). A bundle can still be caught whole if its debits together exceed a balance that covers each.
 
 **Large values.** The first rule let a bundle read 1 MiB and be paced as one heavy attempt. Seven scripts on memory failed, since 64 appends to a 16 KiB list went to the store at once, and the other riders would have waited with them.
 Now a rider over 8 KiB is sent back. Traffic of large values would then pay two attempts a request, so a bundle that was mostly in vain makes the next 16 requests for each rider go alone.

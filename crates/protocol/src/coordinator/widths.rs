@@ -1,7 +1,7 @@
 //! How many ranges each scan of a request reaches.
 //!
-//! A read begins narrow. While some scans come up short, those are widened, and the others keep only the ranges that they
-//! needed. So it fails for its reach only if it must go over the limits.
+//! A read begins narrow, and while any scan comes up short, all are widened. Only when the limits allow no more do the others
+//! give up the ranges that they did not need. So it fails for its reach only if it must go over the limits.
 
 use tessera_map::Map;
 
@@ -15,8 +15,9 @@ const SPARE_ENTRIES_MAX: u32 = 2000;
 
 pub(super) enum Widths {
     First(usize),
+    Widened(usize),
     /// By the index of the operation.
-    Widened(Box<[usize]>),
+    Each(Box<[usize]>),
 }
 
 /// What an attempt has shown of a scan.
@@ -41,8 +42,8 @@ impl Widths {
 
     pub fn of(&self, scan: u16) -> usize {
         match self {
-            Self::First(width) => *width,
-            Self::Widened(widths) => widths[usize::from(scan)],
+            Self::First(width) | Self::Widened(width) => *width,
+            Self::Each(widths) => widths[usize::from(scan)],
         }
     }
 
@@ -60,14 +61,23 @@ impl Widths {
 
     /// For the next attempt. `None` if the scans that need more cannot each have even one more range.
     pub fn widened(&self, needs: &[Need], request: &Body, map: &Map) -> Option<Self> {
-        let by = |widen: fn(usize) -> usize| {
+        if let Self::First(width) | Self::Widened(width) = *self
+            && Self::Widened(width + 1).fits(request, map)
+        {
+            return Some(Self::Widened(width * SCAN_WIDTH));
+        }
+        let by = |widen: fn(usize) -> usize, shrinks: bool| {
             let width = |(scan, need): (u16, &Need)| match *need {
-                Need::Met(pieces) => pieces.clamp(1, self.of(scan)),
+                Need::Met(pieces) if shrinks => pieces.clamp(1, self.of(scan)),
+                Need::Met(_) => self.of(scan),
                 Need::More => widen(self.of(scan)),
             };
-            Self::Widened((0..).zip(needs).map(width).collect())
+            Self::Each((0..).zip(needs).map(width).collect())
         };
-        by(|width| width + 1).fits(request, map).then(|| by(|width| width * SCAN_WIDTH))
+        // Rows change between attempts, so a scan may yet need the ranges that it has to spare.
+        Some(by(|width| width * SCAN_WIDTH, false)).filter(|roomy| roomy.fits(request, map)).or_else(|| {
+            by(|width| width + 1, true).fits(request, map).then(|| by(|width| width * SCAN_WIDTH, true))
+        })
     }
 
     fn fits(&self, request: &Body, map: &Map) -> bool {
@@ -77,7 +87,8 @@ impl Widths {
     fn capped(&self, cap: usize) -> Self {
         match self {
             Self::First(width) => Self::First(cap.min(*width)),
-            Self::Widened(widths) => Self::Widened(widths.iter().map(|&width| cap.min(width)).collect()),
+            Self::Widened(width) => Self::Widened(cap.min(*width)),
+            Self::Each(widths) => Self::Each(widths.iter().map(|&width| cap.min(width)).collect()),
         }
     }
 }

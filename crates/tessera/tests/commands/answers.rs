@@ -47,6 +47,7 @@ async fn an_answer_of_4_mib_is_given_and_one_with_a_byte_more_is_not() {
         vec![add(true)],
         vec![add(false), get("empty"), get("absent")],
         vec![scan],
+        vec![Kind::Scan(pb::Scan { start: "b".into(), end: "a".into(), limit: 1, reverse: false }); 9],
         vec![put("y", 1); 996],
     ] {
         let operations = [KEYS.map(get).to_vec(), rest].concat();

@@ -9,6 +9,7 @@ use tessera_model::{
     Span, Test, Transaction, Value, Verdict,
 };
 use tessera_protocol::Limits;
+use tessera_protocol::report::Event;
 use tessera_sim::Trace;
 
 use super::*;
@@ -115,6 +116,22 @@ fn a_read_fails_only_if_its_scans_must_reach_too_many_ranges() {
         let scans = [vec![needing(33); 500], vec![needing(7); 499], vec![needing(last)]].concat();
         assert_eq!(verdict(run(&mut cluster, read(scans))), expected);
     }
+}
+
+#[test]
+fn a_scan_whose_rows_go_while_another_is_widened_costs_no_further_attempt() {
+    let mut cluster = with_ranges(RANGES, Limits::default());
+    cluster.commit(1, &["k0001a", "k0001b", "k0002a", "k0002b", "k0020a", "k0020b"]);
+    let from = |start| {
+        Operation::Scan(Scan { span: Span { start: key(start), ..Span::data() }, limit: 1, reverse: false })
+    };
+    let call = cluster.submit(1, read(vec![from(1), from(10)]));
+    let id = Some(RequestId { home: key(1), uuid: cluster.fresh_uuid() });
+    let operations = vec![Operation::Delete(Key::new("k0001a"))];
+    cluster.run_for(std::time::Duration::from_micros(1));
+    cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+    let Ok(Answer::Ran { results, .. }) = cluster.await_reply(call) else { panic!("it did not run") };
+    assert_eq!((&results[0].entries[0].0, cluster.count(Event::ScanWidened)), (&Key::new("k0001b"), 1));
 }
 
 #[test]

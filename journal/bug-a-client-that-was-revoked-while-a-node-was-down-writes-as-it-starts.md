@@ -19,6 +19,10 @@ inbox, from which the core took them just after that map.
 The first sample of a clock must come with a map that the member has. When the list changes, the node refuses every
 request that came before, and has yet to begin.
 
+The test later failed once, on a crowded machine. By the code, a thread can check a request against the old list, and hand it
+to the core only after the new one has come. So the server now refuses any request that it has checked before the node
+first served. That race was not reproduced at will.
+
 ## Fixes that failed
 
 Either change alone failed in every run. Three scripts for the simulator passed without the first change, and so

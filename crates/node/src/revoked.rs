@@ -7,6 +7,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,7 @@ pub struct RevokedNames {
     state: Mutex<State>,
     /// What is known to be synced. It is held during a write, which the core thread never waits for.
     written: Mutex<Option<Note>>,
+    has_caught_up: AtomicBool,
 }
 
 struct State {
@@ -65,7 +67,16 @@ impl RevokedNames {
         let is_synced = |_: &Note| tessera_durable::sync_folder(folder).is_ok();
         let written = note.as_ref().ok().cloned().flatten().filter(is_synced).into();
         let state = State { note, is_candidate: false }.into();
-        Self { path, list: watch::Sender::new(list), state, written }
+        Self { path, list: watch::Sender::new(list), state, written, has_caught_up: false.into() }
+    }
+
+    /// Whether the node has begun to take requests, by when the list has those who were revoked in its absence.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn note_caught_up(&self) {
+        self.has_caught_up.store(true, Ordering::Release);
     }
 
     /// It changes before the map that changes it is published.

@@ -70,7 +70,7 @@ impl Store {
     ) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
-        let request = Request::new(&self.caller.admit(transact_request(&message))?);
+        let request = Request::new(&self.caller.admit(transact_request(&message), &self.node)?);
         drop(message);
         let answer = match self.skip_probe(&request, hints) {
             Some(answer) => answer,
@@ -87,7 +87,7 @@ impl Store {
     ) -> Result<(), Status> {
         let message = call.only_message().await?;
         self.check_cluster(meant)?;
-        let request = Request::new(&self.caller.admit(outcome_request(&message))?);
+        let request = Request::new(&self.caller.admit(outcome_request(&message), &self.node)?);
         drop(message);
         let answer = call.attend(self.run(request, meant, deadline)).await?.map_err(status_of_failure)?;
         call.outgoing.send(&OutcomeResponse(&answer))

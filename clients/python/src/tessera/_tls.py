@@ -93,7 +93,8 @@ class Pins:
         until = monotonic() + ROUND_TIME_MAX if self._met else 0
         repeats = self._meet(host, port, ips)
         with contextlib.suppress(OSError):
-            while monotonic() < until and repeats < len(self._met):
+            # Two handshakes in a row are needed, or a balancer could give all of these to one server, and gRPC's to another.
+            while monotonic() < until and repeats <= len(self._met):
                 repeats += self._meet(host, port, ips)
         pinned = "".join(map(ssl.DER_cert_to_PEM_cert, self._met))
         return grpc.ssl_channel_credentials(pinned.encode(), *loaded.files[1:])

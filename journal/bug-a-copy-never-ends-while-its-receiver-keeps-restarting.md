@@ -46,7 +46,9 @@ Such a range forgets writes while the receiver restarts, so at first its copy st
 tail from each bookmark on, and goes on with it while the receiver is away (`catch_up/retained.rs`). It knows a bookmark again
 by its hash, and the writes since then begin the new tail, in the order in which they were applied. Reading them from the
 backlog was rejected, since any other range may use that up, and its blocks may leave effects out.
-`a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver` was expected to fail, and passes unchanged.
+`a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver` was expected to fail, and passes unchanged. It also
+passes if the retained writes are dropped, since the replica is then outvoted and copied again before the script ends.
+`a_copy_has_every_write_that_was_forgotten_while_its_receiver_was_down` looks at the rows as they are installed, and does fail.
 
 That costs a source up to half of a tail's limit for each of at most eight copies, so 256 MiB by default, for up to six minutes
 after the last bookmark. Its replica does not take the fast path meanwhile. A copy still begins anew if more than that was

@@ -37,3 +37,5 @@ The script, and in `schedules/addresses.rs`, `a_node_that_was_disowned_while_all
 
 With all the fixes of addresses, 600 new seeds passed: 200 each from 63200000 with new addresses, from 63300000 with old disks
 too, and from 63400000 with an upgrade during the storm.
+So did 800 on the build that also has the changes to copies: 200 each from 63800000 with new addresses, 63900000 with old
+disks too, 64000000 with old disks alone, and 64100000 with repeated damage.

@@ -47,3 +47,5 @@ while its echoes took over 40 ms, or over 5 ms, did not make it pass, and was un
 Storms seldom outrun a copy. So a build in which every copy left rows out, set bookmarks and preferred a retained tail ran 750
 new seeds with tiny limits: 250 each from 63500000, from 63600000 with quiet adds, and from 63700000 with old disks. None failed.
 They went on from a retained tail 67 times.
+That proves less than it seems to, since a copy that lacks a row may be outvoted and repaired without failing its run.
+Neither change was played on real processes.

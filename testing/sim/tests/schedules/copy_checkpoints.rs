@@ -115,6 +115,25 @@ fn a_copy_of_a_busy_range_with_a_majority_outlasts_restarts_of_its_receiver() {
     });
 }
 
+/// Each is a new row in a chunk that is staged already, so no later write or chunk brings it.
+#[test]
+fn a_copy_has_every_write_that_was_forgotten_while_its_receiver_was_down() {
+    let mut cluster = dispensable();
+    for absence in 0..3 {
+        cluster.run_until(|cluster| copied(cluster) > 1000);
+        [1, 2].into_iter().for_each(|source| cluster.hang_chunks(source, ms(20)));
+        cluster.run_for(ms(10));
+        cluster.kill(3);
+        cluster.commit(2, &[&format!("k0.0{absence}")]);
+        cluster.run_for(FORGETTING);
+        cluster.start(3);
+    }
+    cluster.run_until(|cluster| cluster.stored_value(3, "k0.1").is_some());
+    assert!((0..3).all(|absence| cluster.stored_value(3, &format!("k0.0{absence}")).is_some()));
+    assert_eq!(cluster.count(Event::CopyAbandoned), 0);
+    cluster.finish();
+}
+
 #[test]
 fn a_checkpoint_is_dropped_if_a_write_behind_it_is_forgotten() {
     let mut cluster = interrupted_once();

@@ -40,6 +40,8 @@ class Forks:
         self._cancellations: dict[object, Callable[[], object]] = {}
         self._forking: dict[int, bool] = {}
         """For each thread that forks, whether it has seen gRPC at rest."""
+        self._keeper: grpc.Channel | None = None
+        """It never connects. Without any channel, gRPC shuts down in the background, which a fork must not meet."""
 
     def check(self) -> None:
         """Comes before a client or a feed makes any channel."""
@@ -47,6 +49,9 @@ class Forks:
         if self._owner != os.getpid():
             why = obstacle() or "while a call or a feed was open"
             raise Rejected("FAILED_PRECONDITION", f"this process was forked from a client's {why}; {ADVICE}")
+        if not self._keeper:
+            with self.held_back():
+                self._keeper = grpc.insecure_channel("127.0.0.1:1")
 
     def enter(self, is_endless: bool = False) -> object:
         """Begins a use of gRPC, which lasts until the result is given to `leave`."""

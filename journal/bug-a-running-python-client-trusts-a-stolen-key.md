@@ -6,6 +6,8 @@
 
 **Cause.** gRPC reconnects by itself, with the certificates that it was once told to trust. The client reads its folder again only after trouble with a node.
 
-**Fix.** **This is still open,** and no fix was tried. A connection could call `renew` before a call, at most once a second.
+**Fix.** The client also reads its folder before a call, at most once a second for each node. The Go, Java and Rust clients were not tried.
 
-**Test.** `a-running-python-client-trusts-a-stolen-key-after-the-authority-is-replaced.py`, which is expected to fail.
+**Cost.** Three small reads a second for each node that gets calls.
+
+**Test.** `a-running-python-client-trusts-a-stolen-key-after-the-authority-is-replaced.py`.

@@ -44,6 +44,7 @@ DEFEATS_MAX = 8
 FRUITLESS_PROBES_MAX = 4
 PROBE_PAUSE = 0.05
 PROBE_TIMEOUT = 0.5
+RENEWAL_PAUSE = 1.0
 
 Sending: TypeAlias = "Answer | asyncio.Future[bytes]"
 
@@ -80,7 +81,7 @@ class Link:
         self.address = address
         self.trusted = True
         self.heard_at = 0.0
-        self.renewed_at = 0.0
+        self.renewed_at = self._renewal_due = 0.0
         self.trials = Trials()
         self._defeats = 0
         self._checked_at = 0.0
@@ -99,6 +100,9 @@ class Link:
         loop: asyncio.AbstractEventLoop | None = None,
     ) -> Sending:
         """`loop` is that of the task which sends."""
+        # gRPC reconnects by itself, and would trust a certificate whose authority has since been replaced.
+        if time.monotonic() >= self._renewal_due:
+            self.renew()
         deadline, channel = time.monotonic() + timeout, self._connection.channel
         sending: Sending | None = None
         if loop and channel and request.method == TRANSACT and not self._connection.would_watch(request):
@@ -121,10 +125,11 @@ class Link:
         return self._fruitless_probes >= FRUITLESS_PROBES_MAX
 
     def renew(self) -> None:
-        """A connection outlives its certificate, so the folder is read again only when there is trouble."""
+        """Reads the folder of certificates again."""
         with self._lock:
             if self._connection.renew():
                 self.renewed_at = time.monotonic()
+            self._renewal_due = time.monotonic() + RENEWAL_PAUSE
 
     def answered(self, now: float) -> None:
         self.heard_at, self._defeats = now, 0

@@ -1151,3 +1151,28 @@ The campaign in `seeds.rs` now asserts that no seed was excused. In the test of 
 - **New setups keep their demands:** the lost vote lets probes pass and asserts the fast path, the coordinator that was briefly away has companions, and the calls that wait for one page have nine ranges in place of ten.
 - Five mutants went with the replicas' check of deadlines: `deadline-guessed`, `-recollected`, `-undoes-a-vote`, `-trusted-disk` and `split-by-a-fast-clock`. Their scripts remain. The sample of `FindWrites` changed with that call, which no release has.
 - **Promise 10** has a new exception, with a proof, for a zone that serves alone. Its proof of late commits covers a slow majority of the replicas, but not the other clocks that may now vouch for a deadline.
+
+## From `cf349033` to `168a2f09`
+
+This is an independent, model-run reading. The reader wrote none of the changes, and ran none of these tests or mutants.
+
+| change | verdict |
+|---|---|
+| `a_range_that_is_resumed_leaves_a_gap` pauses the replacement for two ticks | **Looser.** Its timing was changed after it failed. Nothing checks that the gap shows if the dispute comes before the first mark |
+| `a_kill_or_a_pause_at_any_step_of_a_refill_…` waits out the pause | **Slightly looser.** The old test wrongly read at a paused node, but the refill has also gained 8.1 s on its 60 s |
+| Three tests in `wrong_folders.rs`, one in `folders.rs` and one in `late_words.rs` play at version 8 | **Looser.** They were staged with a bug that version 9 lacks. Other tests take a disk back there, but the test of the late word, `a_word_for_reboots_takes_no_disk_back` and `a_repeated_ruling_takes_back_no_disk_…` got no twin |
+| `Q6-answers-withdrawn`, `Q6-confirms-only-commits` and `copy-retry-limited` name tests at older versions | **Looser,** since none is shown to be caught at version 9. By their author's account, the first two survived their old tests |
+| The check of R9 lets a handover share no set | **Looser,** as the design now is, and only for the system range between two folders of one name |
+| The simulator accepts the exit `PassesOver` | **Looser,** as the design now is, and only from a suspect disk |
+| Promise 9 adds a lack of threads or memory, and a panic | **Looser.** It now agrees with the exit codes |
+| Promise 14 binds a revocation only where it has been heard of | **Looser.** It now agrees with `security.md` |
+| A bad index "can cost" its table | A narrower limit |
+| `test_python_tls.py` has moved, and lost its test of the proxy's secret with the proxy | As strict |
+| `flip` and `hide` drop a table's spare end | As strict. They stage the same loss as before, and two expected failures now pass with the spare |
+| The decoders' oracle lets a malformed request fail alone, `access.rs` expects `denied`, and `health.rs` asks for `available` | As strict, about new behaviour |
+| Two samples of `WideChecks` in `v9.txt` were replaced | As strict, since no release has that form |
+| The simulator's `awaited_token`, omitted rows and spared rows | As strict. They follow the real store and journal |
+| The other requoted mutants | They break the same rules. `deadline-voters-only` had not compiled |
+| Ports, proxies, `emptyDir`, Go's resolver, `payment_from`, renames and new fields | As strict |
+| `clean_stops.rs` at both versions, `tallies.rs`, `withdrawal.rs`, `readiness.rs`, `settings.rs`, `disputes.rs`, `answers.rs`, `test_recovery.py`, `test_forks.py`, `test_image.py`, homecomings, and two more Pythons | Stricter |
+| Expected failures in `stories.py` and five schedules must now pass | Stricter. The new `KILL=1` of `one-credit-before-a-stop-…` is not among the stories |

@@ -158,9 +158,8 @@ fn an_old_log_beside_a_later_journal_is_not_continued() {
     ship_first_from(cluster, 3);
 }
 
-/// `C4-across-a-resumption`. An operator has trusted an old disk, and the range has lost a write.
-#[test]
-fn a_range_that_is_resumed_leaves_a_gap() {
+/// An operator has trusted an old disk, and the range has lost a write.
+fn just_resumed() -> Script {
     let (mut cluster, absence) = old_disks::beside_an_absent_witness(plan(&[&[1, 2, 3]]), Script::roll_back);
     cluster.start_backup(OPERATOR, TICK);
     // Until 3 halts, these two could compare the lost write, and rightly dispute it.
@@ -172,8 +171,25 @@ fn a_range_that_is_resumed_leaves_a_gap() {
     // The replacement of 2 has the two compared, and they do differ.
     [1, 3].into_iter().for_each(|machine| cluster.expect_to_differ(machine));
     cluster.overrule(3, Overrule::Resume(RangeId(1)));
+    cluster
+}
+
+/// The dispute may come before the first mark, and the archive then ends short of the resumption.
+#[test]
+fn no_archive_goes_past_a_resumption_without_a_gap() {
+    let mut cluster = just_resumed();
     let resumed_at = cluster.true_time();
-    // That dispute stops the logs, so it must not come before their first mark.
+    cluster.run_for(TICK * 10);
+    let has_gap = cluster.archive_gaps().iter().any(|gap| gap.times.contains(&resumed_at));
+    assert!(has_gap || cluster.archived_until() < Some(resumed_at));
+}
+
+/// `C4-across-a-resumption`.
+#[test]
+fn a_range_that_is_resumed_leaves_a_gap() {
+    let mut cluster = just_resumed();
+    let resumed_at = cluster.true_time();
+    // The dispute stops the logs, so it must not come before their first mark.
     cluster.pause(2, TICK * 2);
     cluster.run_for(TICK * 10);
     let gaps = cluster.archive_gaps();

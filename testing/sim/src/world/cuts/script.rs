@@ -35,6 +35,11 @@ impl Script {
         self.world.process(MachineId(machine)).node.set_first_copies(vec![]);
     }
 
+    /// How many copies are on the machine's disk, and not installed.
+    pub fn staged_copies(&self, machine: u32) -> usize {
+        self.world.machines[MachineId(machine)].disk.store.staged().count()
+    }
+
     /// From now on a node that has missed one of the removals so far ships nothing, as the archive's note of the settings has it.
     pub fn archive_removals(&mut self) {
         self.world.archive.removals = self.map().removals();

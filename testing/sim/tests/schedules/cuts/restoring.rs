@@ -113,6 +113,7 @@ fn a_late_founder_uses_its_rows_unless_its_range_has_changed() {
         cluster.lift(away);
         assert_hold(&mut cluster, &[1, 2, 3], &cut);
         assert_eq!(cluster.count(Event::CopyInstalled), copies);
+        assert_eq!(cluster.staged_copies(3), 0);
         restart(&mut cluster, &[3]);
         assert_hold(&mut cluster, &[3], &cut);
     }

@@ -173,6 +173,24 @@ fn an_archive_that_cannot_be_used_is_named_and_the_nodes_can_still_found_an_empt
     eventually("the loaded rows are gone", || founders.staged(0).is_empty().then_some(()));
 }
 
+/// Unlike above, the command has heard of every range that two of the nodes have loaded.
+#[test]
+fn the_rows_of_an_abandoned_restore_are_deleted_when_the_nodes_found_an_empty_cluster() {
+    let place = Place::bucket();
+    import(&place, 100, 10);
+    let (founders, _mute) = with_one_that_hangs(&place);
+    let mut command = founders.begin_restore(&place, "");
+    shows(&command, "loaded 16 of 24 replicas");
+    kill_process(command.pid(), Signal::KILL).unwrap();
+    command.wait();
+
+    assert!(!founders.staged(0).is_empty() && !founders.staged(1).is_empty());
+    founders.spawn("init", &place).wait().succeeds();
+    eventually("the loaded rows are gone", || {
+        (0..3).all(|node| founders.staged(node).is_empty()).then_some(())
+    });
+}
+
 #[test]
 fn a_disk_that_is_too_small_is_named_before_it_is_full() {
     let place = Place::folder();

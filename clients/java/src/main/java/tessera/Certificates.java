@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 
-/** The last contents of a folder of certificates that could be read. */
+/** The last contents of a folder of certificates that could be read and fitted together. */
 final class Certificates {
   private final Path folder;
   private final List<String> roles;
@@ -33,11 +33,12 @@ final class Certificates {
 
   private SslContext load() {
     try {
+      Holder holder = Holder.read(folder);
       // Netty's BoringSSL has no Ed25519.
       return GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
           .protocols("TLSv1.3")
           .trustManager(new RoleCheck(folder.resolve("ca.crt"), roles))
-          .keyManager(folder.resolve("tls.crt").toFile(), folder.resolve("tls.key").toFile())
+          .keyManager(holder.key(), holder.chain())
           .build();
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new IllegalArgumentException(

@@ -112,11 +112,16 @@ impl Credentials {
         let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifiers.clone().build().map_err(Error::at(&trusted_path))?;
         let lenient = verifiers.allow_unauthenticated().build().map_err(Error::at(&trusted_path))?;
-        let blame =
-            |error: rustls::Error| unusable_key(chain.iter().chain(&trusted)).unwrap_or(error.to_string());
-        verify(&*verifier, &chain, SystemTime::now()).map_err(blame).map_err(Error::at(&chain_path))?;
-        let expires = authorities.trusted_until(&chain).ok_or("the authority has expired");
-        let expires = expires.map_err(Error::at(&trusted_path))?;
+        let blame = |error: rustls::Error| match unusable_key(chain.iter().chain(&trusted)) {
+            Some(problem) => Error::at(&chain_path)(problem),
+            None if is_about_dates(&error) => {
+                Error::Untimely { path: chain_path.clone(), problem: error.to_string() }
+            }
+            None => Error::at(&chain_path)(error),
+        };
+        verify(&*verifier, &chain, SystemTime::now()).map_err(blame)?;
+        let expired = || Error::Untimely { path: trusted_path, problem: "the authority has expired".into() };
+        let expires = authorities.trusted_until(&chain).ok_or_else(expired)?;
         let identity = Identity::read(&chain[0]).map_err(Error::at(&chain_path))?;
         if identity.role.serves() && !Certificate::read(&chain[0]).is_some_and(|own| own.may_serve()) {
             return Err(Error::at(&chain_path)(format!(
@@ -219,6 +224,11 @@ fn verify(
     let (own, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
     let at = UnixTime::since_unix_epoch(at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default());
     verifier.verify_client_cert(own, intermediates, at).map(drop)
+}
+
+fn is_about_dates(error: &rustls::Error) -> bool {
+    use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+    matches!(error, rustls::Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. }))
 }
 
 fn paths(folder: &Path) -> [PathBuf; 3] {

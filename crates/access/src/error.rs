@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 pub enum Error {
     #[error("cannot use {path}: {problem}; `tessera cert --help` shows how to make certificates")]
     Unusable { path: PathBuf, problem: String },
+    #[error("cannot use {path}: {problem}; check this machine's clock, or renew the certificate")]
+    Untimely { path: PathBuf, problem: String },
     #[error("{0} exists, and an authority is never replaced; choose another folder")]
     Exists(PathBuf),
 }

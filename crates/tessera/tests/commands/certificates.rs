@@ -100,6 +100,20 @@ async fn an_open_connection_ends_with_its_certificate() {
 }
 
 #[test]
+fn a_node_whose_clock_is_outside_its_certificates_dates_is_started_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().display();
+    tessera(&format!("cert ca --dir {path}")).succeeds();
+    tessera(&format!("cert node n1 --host 127.0.0.1 --valid-for 1s --dir {path}")).succeeds();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    tessera(&format!("serve --name n1 --data-dir {path}/data --certs {path}/n1")).fails(72, "clock");
+
+    let unit = include_str!("../../../../deploy/tessera.service");
+    let last = unit.lines().find_map(|line| line.strip_prefix("RestartPreventExitStatus=")).unwrap();
+    assert!(!last.split(' ').any(|code| code == "72"));
+}
+
+#[test]
 fn files_that_do_not_fit_leave_the_old_ones_in_use() {
     let dev = Dev::start("--nodes 3 --tls");
     fs::copy(dev.certs("n2/tls.key"), dev.certs("n1/tls.key")).unwrap();

@@ -38,7 +38,7 @@ func (c *certificates) credentials() credentials.TransportCredentials {
 	}
 	// The files may be half replaced, and then the old ones stay in use.
 	_ = c.reload()
-	return credentials.NewTLS(c.config.Load())
+	return rechecked{credentials.NewTLS(c.config.Load()), filepath.Join(c.folder, "ca.crt")}
 }
 
 func (c *certificates) reload() error {

@@ -19,18 +19,10 @@ import shutil
 import subprocess
 import time
 
-from scene import FOLDER, repo, spawn
+from client_drivers import drivers
+from scene import FOLDER, spawn
 from secure_cluster import SecureCluster
 from small_cluster import CONTROL, need, play, until
-
-
-def driver():
-    if os.environ.get("CLIENT") == "go":
-        build = ["go", "build", "-o", FOLDER / "driver", "./internal/driver"]
-        subprocess.run(build, cwd=repo() / "clients/go", check=True)
-        return [FOLDER / "driver"]
-    built = repo() / "clients/java/target"
-    return ["java", "--class-path", f"{built}/lib/*:{built}/test-classes", "tessera.Driver"]
 
 
 def story():
@@ -40,7 +32,11 @@ def story():
     folder = shutil.copytree(cluster.certs("wallet"), cluster.folder / "application")
     cluster.must("put", "acct/a", 100)
     application = spawn(
-        *[*driver(), ",".join(map(cluster.address, cluster.ports)), 10_000],
+        *[
+            *drivers(FOLDER)[os.environ.get("CLIENT", "java")],
+            ",".join(map(cluster.address, cluster.ports)),
+            10_000,
+        ],
         env=os.environ | {"TESSERA_CERTS": str(folder)},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

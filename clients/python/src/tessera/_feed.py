@@ -101,8 +101,12 @@ class Feed:
                     ):
                         follow: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
                         try:
-                            yield from map(self._read, follow(self._request.SerializeToString()))
-                            self._pass_over("the server ended the feed")
+                            for message in follow(self._request.SerializeToString()):
+                                if self._is_outdated(to):
+                                    break
+                                yield self._read(message)
+                            else:
+                                self._pass_over("the server ended the feed")
                         except grpc.RpcError as error:
                             self._fail(error)
                 time.sleep(REDIAL_PAUSE)
@@ -121,8 +125,11 @@ class Feed:
                         follow: aio.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(FOLLOW)
                         try:
                             async for message in follow(self._request.SerializeToString()):
+                                if self._is_outdated(to):
+                                    break
                                 yield self._read(message)
-                            self._pass_over("the server ended the feed")
+                            else:
+                                self._pass_over("the server ended the feed")
                         except grpc.RpcError as error:
                             self._fail(error)
                 await asyncio.sleep(REDIAL_PAUSE)
@@ -141,6 +148,10 @@ class Feed:
         except OSError as error:
             self._pass_over(str(error))
             return None
+
+    def _is_outdated(self, address: str) -> bool:
+        """If so, the server may no longer be trusted, and its batch is asked for again on a new connection."""
+        return address in self._pins and self._pins[address].is_outdated()
 
     def _read(self, message: bytes) -> FeedBatch:
         told = pb.FeedBatch.FromString(message)

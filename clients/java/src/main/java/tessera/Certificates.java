@@ -5,8 +5,10 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.List;
 
 /** The last contents of a folder of certificates that could be read and fitted together. */
@@ -14,6 +16,8 @@ final class Certificates {
   private final Path folder;
   private final List<String> roles;
   private volatile SslContext last;
+  private byte[] encodedAuthorities;
+  private RoleCheck authorities;
 
   /** A server must have one of these roles. */
   Certificates(Path folder, String... roles) {
@@ -31,13 +35,23 @@ final class Certificates {
     return last;
   }
 
+  /** The same object until the file changes. */
+  synchronized RoleCheck authorities() throws IOException, GeneralSecurityException {
+    byte[] encoded = Files.readAllBytes(folder.resolve("ca.crt"));
+    if (!Arrays.equals(encoded, encodedAuthorities)) {
+      authorities = new RoleCheck(encoded, roles);
+      encodedAuthorities = encoded;
+    }
+    return authorities;
+  }
+
   private SslContext load() {
     try {
       Holder holder = Holder.read(folder);
       // Netty's BoringSSL has no Ed25519.
       return GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
           .protocols("TLSv1.3")
-          .trustManager(new RoleCheck(folder.resolve("ca.crt"), roles))
+          .trustManager(authorities())
           .keyManager(holder.key(), holder.chain())
           .build();
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

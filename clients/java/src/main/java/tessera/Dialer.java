@@ -105,6 +105,8 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
             .disableRetry()
             .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MAP_BYTES_MAX);
-    return (tls == null ? channel.usePlaintext() : channel.sslContext(tls))::build;
+    return tls == null
+        ? channel.usePlaintext()::build
+        : () -> Recheck.build(channel.sslContext(tls), certificates, BLOCKING);
   }
 }

@@ -1,10 +1,9 @@
 package tessera;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
@@ -26,21 +25,32 @@ final class RoleCheck extends X509ExtendedTrustManager {
   private final X509ExtendedTrustManager usual;
   private final List<String> roles;
 
-  RoleCheck(Path authorities, List<String> roles) throws IOException, GeneralSecurityException {
+  RoleCheck(byte[] authorities, List<String> roles) throws IOException, GeneralSecurityException {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
-    try (InputStream file = Files.newInputStream(authorities)) {
+    try (InputStream file = new ByteArrayInputStream(authorities)) {
       for (Certificate root : CertificateFactory.getInstance("X.509").generateCertificates(file)) {
         store.setCertificateEntry(String.valueOf(store.size()), root);
       }
     }
     if (store.size() == 0) {
-      throw new CertificateException(authorities + " holds no certificate");
+      throw new CertificateException("ca.crt holds no certificate");
     }
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(store);
     this.usual = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
     this.roles = roles;
+  }
+
+  /** Whether one of the authorities stands behind the chain, whatever its host and role. */
+  boolean vouchesFor(X509Certificate[] chain) {
+    try {
+      // That is the JDK's name for the key exchanges of TLS 1.3.
+      usual.checkServerTrusted(chain, "UNKNOWN");
+      return true;
+    } catch (CertificateException e) {
+      return false;
+    }
   }
 
   @Override

@@ -23,7 +23,8 @@ from small_cluster import CONTROL, Cluster, need, payment, play, until
 
 def story() -> tuple[bool, str]:
     cluster = Cluster(3, zones="abc")
-    cluster.found({"": "n1 n2 n3"})
+    # At version 9, n3 is outvoted before it writes a base.
+    cluster.found({"": "n1 n2 n3"}, flags=("--cluster-version", 8))
     cluster.open_accounts("n1", {"acct/alice": 100})
     cluster.must("backup", "start", "--to", cluster.archive, "--tick", "100ms")
 

@@ -173,9 +173,10 @@ class Cluster:
         )
         return json.loads(done.stdout)
 
-    def found(self, ranges, system=None):
+    def found(self, ranges, system=None, flags=()):
         """`ranges` gives the first key of each range, which is "" for the first, and its nodes. The autopilot is paused."""
-        self.must("init", "--ranges", 1, *(word for key in ranges if key for word in ("--split-at", key)))
+        splits = (word for key in ranges if key for word in ("--split-at", key))
+        self.must("init", "--ranges", 1, *splits, *flags)
         self.must("settings", "--autopilot", "paused")
         for it, wanted in zip(self.must("status")["ranges"], [*ranges.values(), system], strict=False):
             wanted = set(wanted.split() if wanted else it["replicas"])

@@ -10,6 +10,6 @@
 
 **Cost.** If the silent node was the only right one, its vote is lost too. It was already outvoted.
 
-**What is left.** An independent, model-run test of this fix showed two variations, which are expected failures. The second clock may go wrong within those three seconds (`a-wrong-clock-that-has-just-stopped-sides-with-the-next-one.py`). And a paused node takes the dead one's queued packets for fresh (`a-paused-node-lets-a-dead-nodes-wrong-clock-vote.py`).
+**What it missed.** An independent, model-run test of this fix showed two variations, which [a later rule](bug-clocks-that-are-wrong-in-turn-make-a-majority.md) ends.
 
 **Test.** `a_stopped_nodes_wrong_clock_does_not_side_with_the_next_one`, and the script `a-stopped-nodes-wrong-clock-lets-the-next-one-end-every-hold.py`.

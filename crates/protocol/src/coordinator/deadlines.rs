@@ -160,6 +160,7 @@ impl Held {
         match silent.all(|node| context.is_quiet(node)).then(|| self.ask_others(context, voters)).flatten() {
             Some(true) => Finding::InTime,
             None if may_wait => Finding::Disputed,
+            Some(false) if may_wait && context.awaits_recount() => Finding::Disputed,
             _ => Finding::Refused(Failure::TimeInDoubt),
         }
     }

@@ -104,6 +104,9 @@ impl Member {
         } else if counts {
             context.clock.sample(&context.map, from, wall);
         }
+        if packet.recipient.is_some_and(|seen| seen.incarnation == context.incarnation) {
+            context.clock.on_greeting(from, wall);
+        }
         if context.is_down(from) {
             self.replicas.on_return(from);
         }

@@ -7,7 +7,7 @@ use tessera_map::Nodes;
 use tessera_model::Instant;
 
 use super::Member;
-use crate::context::Timer;
+use crate::context::{Context, Timer};
 
 /// The probes that the gathered requests are waiting for.
 pub(super) struct TimeCheck {
@@ -38,6 +38,12 @@ impl Member {
         false
     }
 
+    pub(super) fn recount_clocks(&mut self) {
+        let context = &mut self.context;
+        let ask = if context.clock.recount_if_due() { Context::probe } else { Context::suspect };
+        context.clock.awaited().into_iter().for_each(|peer| ask(context, peer));
+    }
+
     fn ask_for_the_time(&mut self) -> TimeCheck {
         let (peers, context) = (self.gossip_peers(), &mut self.context);
         peers.iter().for_each(|&peer| context.probe(peer));
@@ -61,7 +67,7 @@ impl Member {
         let waited = context.now() - check.asked_at;
         // One that is only adrift asks for every request, in case its links have just come back, and so waits less.
         let may_go_on = match context.clock.lapsed_at() {
-            Some(_) => context.clock.believed().is_some(),
+            Some(_) => context.clock.believed().is_some() && !context.awaits_recount(),
             None => waited >= context.timing.far_round_trip(),
         };
         waited >= context.timing.time_check_patience()

@@ -15,8 +15,10 @@ impl WallClock {
         self.last = wall;
     }
 
-    pub fn on_echo(&mut self, turn: u64) {
+    /// Returns the time on the packet with the echo.
+    pub fn on_echo(&mut self, turn: u64) -> Timestamp {
         self.echoed = self.echoed.max((turn, self.last));
+        self.last
     }
 
     /// A time that it showed after this node's `turn`.

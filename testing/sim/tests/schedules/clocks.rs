@@ -1,5 +1,7 @@
 //! Clocks that jump, and the expiry of request ids (R8).
 
+mod recounts;
+
 use tessera_model::{
     Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict,
 };

@@ -22,4 +22,4 @@ It is now ignored only on the very journal that the start began on. Journaling t
 **Tests.** In `clean_stops.rs`: `a_planned_reboot_needs_no_word_however_soon_the_node_is_ended_again`, `a_planned_reboot_may_follow_another_that_still_waits_for_the_dead_replica` and
 `a_kill_does_not_bring_back_the_proof_that_a_reboot_has_ended`, with the mutants `R14-token-kill` and `R14-token-unlinked`.
 
-**What is left.** A second planned reboot still needs a word if it comes before the first token is used up, which takes a second at a new address. A later independent, model-run test found that. No fix has been tried. The stop would have to wait for the token.
+**What it missed.** A second planned reboot [still needed a word](bug-a-second-planned-reboot-at-a-new-address-needs-an-operator.md) if it came before the first token was used up.

@@ -171,6 +171,11 @@ impl TokenClaim {
         self.inherited().is_some_and(|token| !token.is_waived)
     }
 
+    /// It does, or will once it is used up.
+    pub fn may_prove_disk(&self) -> bool {
+        self.follows_stop && !self.is_announced()
+    }
+
     /// It stands in for the anchor.
     pub fn proves_disk(&self) -> bool {
         self.follows_stop && self.unused.is_none()

@@ -86,6 +86,38 @@ fn a_planned_reboot_may_follow_another_that_still_waits_for_the_dead_replica() {
     cluster.finish();
 }
 
+#[test]
+fn a_planned_reboot_may_follow_at_once_on_one_to_a_new_address() {
+    for (versions, moment) in
+        LAST_TWO.into_iter().flat_map(|it| [1, 500, 1010].map(|moment| (it, ms(moment))))
+    {
+        let mut cluster = strict_at(versions, &[1, 2, 3]);
+        cluster.crash(1);
+        shut_down(&mut cluster, 2);
+        cluster.renumber(2);
+        cluster.start(2);
+        cluster.run_for(moment);
+        cluster.run_until(|cluster| !cluster.node(2).may_soon_leave_token());
+        reboot(&mut cluster, 2);
+        assert!(serves(&mut cluster, 2), "{moment:?}");
+        cluster.commit(3, &["k0"]);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_stop_does_not_wait_long_for_a_token_that_cannot_be_used() {
+    for (end, wait) in [(Script::kill as fn(&mut Script, u32), ms(200)), (Script::crash, ms(5000))] {
+        let mut cluster = strict(&[1, 2, 3]);
+        shut_down(&mut cluster, 2);
+        SYSTEM.into_iter().for_each(|machine| end(&mut cluster, machine));
+        cluster.start(2);
+        assert!(cluster.node(2).may_soon_leave_token());
+        cluster.run_for(wait);
+        assert!(!cluster.node(2).may_soon_leave_token());
+    }
+}
+
 /// The snapshot has yet to use the token, and is from before the write.
 #[test]
 fn a_kill_does_not_bring_back_the_proof_that_a_reboot_has_ended() {

@@ -1,5 +1,7 @@
 //! Leaving a [token](crate::trust::token) at a clean stop, and using it up after the next start (R14).
 
+use std::time::Duration;
+
 use tessera_map::ClusterVersion;
 
 use crate::context::Timer;
@@ -11,7 +13,7 @@ use crate::trust::token::User;
 
 impl Member {
     pub fn prepare_stop(&mut self) -> bool {
-        if self.may_leave_token() {
+        if self.is_sure_of_disk() && self.is_token_of_use(self.context.timing.down_after()) {
             let (node, batch) = (&mut *self.context.node, self.context.journal.open_position());
             node.token.announce(&node.chain, batch);
             self.save_token();
@@ -29,22 +31,33 @@ impl Member {
         context.journal.cut(context.now(), true)
     }
 
-    fn may_leave_token(&self) -> bool {
+    pub fn may_soon_leave_token(&self) -> bool {
+        let (token, patience) = (&self.context.node.token, self.context.timing.token_patience());
+        token.may_prove_disk()
+            && self.context.clock.uptime() < patience
+            && !self.is_sure_of_disk()
+            && self.is_token_of_use(patience)
+    }
+
+    /// A new token would end the doubts of this incarnation along with those of the next.
+    fn is_sure_of_disk(&self) -> bool {
+        self.context.node.token.unused().is_none()
+            && !self.replicas.are_unproven(&self.context)
+            && self.incarnations.exposed_by.is_none()
+    }
+
+    /// One that cannot be used up would only hold back a start that has its anchor.
+    fn is_token_of_use(&self, silence_max: Duration) -> bool {
         let context = &self.context;
-        // A new token would end the doubts of this incarnation along with those of the next.
-        let is_sure_of_disk = context.node.token.unused().is_none()
-            && !self.replicas.are_unproven(context)
-            && self.incarnations.exposed_by.is_none();
-        // One that cannot be used up would only hold back a start that has its anchor.
         let is_of_use = context.map.settings().strict_restarts
             && context
                 .map
                 .system_range()
                 .generations()
-                .all(|open| open.quorum(|node| !context.is_down(node)));
+                .all(|open| open.quorum(|node| context.silence(node) < silence_max));
         let can_write =
             context.map.version() >= ClusterVersion::V8 && context.node.headroom > Headroom::Exhausted;
-        is_sure_of_disk && is_of_use && can_write
+        is_of_use && can_write
     }
 
     pub(in crate::member) fn use_up_token(&mut self) {

@@ -34,4 +34,5 @@ A node that is silent before its answer begins, as on a new connection with a lo
 
 ## Test
 
-The script, and `conformance/test_narrow_links.py` for every client.
+The script, and `conformance/test_narrow_links.py` for every client. There,
+`test_an_answer_that_begins_after_a_silence_comes_in_one_copy` shows what is left in Python, and is expected to fail.

@@ -33,7 +33,8 @@ eight ranges and Zipf transfers. None failed.
 
 **What is left.** A bundle can still be caught if its own coordinator dies during those 20 ms, since a recovery finds
 all its votes. So can one behind an attempt that had begun its slow path, or that itself waits for the doubt on another
-key.
+key. `a_batch_whose_coordinator_dies…` shows the first case, and is expected to fail. A recovery cannot drop that bundle,
+since no voter journals that it has withheld its vote, and so the fast path may have been taken.
 
 **Test.** The script of this name, and `a_transfer_in_doubt_holds_up_no_neighbour…` and
 `a_transfer_that_a_batch_has_overtaken…` in `schedules/bystanders.rs`.

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import ExitStack, closing
 from pathlib import Path
+from threading import Timer
 
 import pytest
 from test_recovery import COMMITTED, start
@@ -10,6 +11,7 @@ from test_recovery import COMMITTED, start
 from cluster import PATIENCE, eventually
 from drivers import NAMES, Driver, clients
 from nodes import Nodes
+from proxy import Fault
 from tessera import AsyncClient, Client, Receipt, Scan, Transaction
 
 GETS = Transaction().get("a1").get("a2")
@@ -56,6 +58,20 @@ def test_a_large_value_is_read_and_written_in_one_copy(tmp_path: Path, stack: Ex
 
     # On a busy machine a node may be silent before its answer begins, and is then rightly left.
     eventually(passes_once)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="among the README's known issues")
+def test_an_answer_that_begins_after_a_silence_comes_in_one_copy(tmp_path: Path, stack: ExitStack) -> None:
+    nodes = Nodes(tmp_path, stack)
+    with Client(nodes.advertised("n1"), timeout=PATIENCE) as client:
+        client.put("a1", bytes(1_000_000))
+        for proxy in nodes.proxies.values():
+            proxy.answer_rate = 200_000
+            proxy.set(Fault.REQUESTS_HELD)
+            Timer(8, proxy.set, [Fault.NONE]).start()
+        assert client.transact(GETS).committed
+    if (sent := sum(proxy.answer_bytes for proxy in nodes.proxies.values())) > 1_500_000:
+        pytest.fail(f"{sent} bytes were sent for one megabyte")
 
 
 def test_a_node_whose_answer_trickles_is_left(tmp_path: Path, stack: ExitStack) -> None:

@@ -1,11 +1,13 @@
-# The Java client reaches no name with an underscore
+# The Java client reached no name with an underscore
 
 **Found by** the test of [the same bug in Python](bug-python-refuses-an-underscore-under-a-wildcard.md), when it was first run against every client.
 
-**How it showed.** `Client.connect` to `db_1.tessera.test` ends with `NotAppliedException`, and names an illegal character. The other three clients connect.
+**How it showed.** `Client.connect` to `db_1.tessera.test` ended with `NotAppliedException`, and named an illegal character. The other three clients connected.
 
-**Cause.** gRPC makes a `java.net.URI` of the host's name, and that allows no underscore.
+**Cause.** gRPC makes a `java.net.URI` of the host's name, and that allows no underscore. Nor does the JDK's check of a certificate's names.
 
-**Fix.** None has been tried, and the bug is **open**. Giving gRPC a bare IP address should pass that check, but the JDK's TLS may refuse the name too.
+**Fix.** gRPC gets a bare IP address to dial. For a name with an underscore, the JDK checks the certificate's chain, and the client compares the name itself. A wildcard stands for one whole label.
 
-**Test.** `test_java_reaches_a_name_with_an_underscore` in `conformance/test_roles.py`, which is expected to fail.
+**Cost.** None for other names.
+
+**Test.** `test_a_server_must_have_the_name_that_was_dialled` in `conformance/test_roles.py`, which now has Java in every case, and two such names that must be refused.

@@ -8,4 +8,4 @@
 
 **Fix.** [The proxy is gone](bug-the-python-client-takes-a-feeds-certificate-for-a-node.md), and gRPC does its own TLS again.
 
-**Test.** `test_a_server_must_have_the_name_that_was_dialled` in `conformance/test_roles.py`, for every client but Java.
+**Test.** `test_a_server_must_have_the_name_that_was_dialled` in `conformance/test_roles.py`, for every client.

@@ -1,6 +1,5 @@
 """No client sends anything to a server whose certificate is of the right authority, but of another role or host."""
 
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -78,6 +77,8 @@ def test_a_server_must_have_its_role(
         ("db_1.tessera.test", "DNS:*.tessera.test", True),
         ("db_1.tessera.test", "DNS:DB_1.tessera.test", True),
         ("a.db1.tessera.test", "DNS:*.tessera.test,DNS:db1.tessera.test,IP:127.0.0.1", False),
+        ("a.db_1.tessera.test", "DNS:*.tessera.test,DNS:db_1.tessera.test,IP:127.0.0.1", False),
+        ("db_1", "DNS:db_2,DNS:db-1,IP:127.0.0.1", False),
     ],
 )
 def test_a_server_must_have_the_name_that_was_dialled(
@@ -92,24 +93,9 @@ def test_a_server_must_have_the_name_that_was_dialled(
     files = certify(secured, "node", tmp_path, certified)
     (tmp_path / "hosts").write_text(f"127.0.0.1 {host}\n")
     monkeypatch.setenv("TESSERA_CERTS", str(secured.admin))
-    # Java has a test of its own for such names, below.
-    names = [name for name in NAMES if name != "java" or "_" not in host]
-    servers, inside = {name: StandIn(stack, *files) for name in names}, with_hosts(tmp_path)
+    servers, inside = {name: StandIn(stack, *files) for name in NAMES}, with_hosts(tmp_path)
     for name, server in servers.items():
         address = server.address.replace("127.0.0.1", host)
         stack.enter_context(closing(Driver([*inside, *clients()[name], address, "600000"])))
     eventually(lambda: all(server.calls or server.connections > 5 for server in servers.values()))
-    assert {name: bool(server.calls) for name, server in servers.items()} == dict.fromkeys(names, is_taken)
-
-
-@pytest.mark.xfail(reason="an open bug, among the README's known issues")
-def test_java_reaches_a_name_with_an_underscore(
-    secured: Cluster, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    server = StandIn(stack, *certify(secured, "node", tmp_path, "DNS:db_1.tessera.test"))
-    (tmp_path / "hosts").write_text("127.0.0.1 db_1.tessera.test\n")
-    monkeypatch.setenv("TESSERA_CERTS", str(secured.admin))
-    address = server.address.replace("127.0.0.1", "db_1.tessera.test")
-    stack.enter_context(closing(Driver([*with_hosts(tmp_path), *clients()["java"], address, "5000"])))
-    time.sleep(10)
-    assert server.calls
+    assert {name: bool(server.calls) for name, server in servers.items()} == dict.fromkeys(NAMES, is_taken)

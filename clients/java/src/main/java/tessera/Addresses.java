@@ -31,10 +31,13 @@ final class Addresses {
     return addresses;
   }
 
-  /** Has the host as a certificate does: without a last dot, or an IPv6 address's interface. */
+  /**
+   * Has the host as a certificate does: without a last dot, or an IPv6 address's interface. After a
+   * name with an underscore, gRPC would take the port for a part of it.
+   */
   static String certified(HostAndPort address) {
-    return HostAndPort.fromParts(address.getHost().replaceFirst("\\.$|%.*", ""), address.getPort())
-        .toString();
+    String host = address.getHost().replaceFirst("\\.$|%.*", "");
+    return host.contains("_") ? host : HostAndPort.fromParts(host, address.getPort()).toString();
   }
 
   private static String parseOne(String given) {

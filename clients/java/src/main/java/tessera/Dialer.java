@@ -97,7 +97,7 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
 
   private Supplier<ManagedChannel> channelTo(InetAddress ip, HostAndPort address, SslContext tls) {
     NettyChannelBuilder channel =
-        NettyChannelBuilder.forAddress(new InetSocketAddress(ip, address.getPort()))
+        NettyChannelBuilder.forAddress(new InetSocketAddress(nameless(ip), address.getPort()))
             .overrideAuthority(Addresses.certified(address))
             .channelType(NioSocketChannel.class, InetSocketAddress.class)
             .eventLoopGroup(loop)
@@ -108,5 +108,14 @@ record Dialer(EventLoop loop, Resolver resolver, Certificates certificates) {
     return tls == null
         ? channel.usePlaintext()::build
         : () -> Recheck.build(channel.sslContext(tls), certificates, BLOCKING);
+  }
+
+  /** The name would go into a URI in gRPC, and that allows no underscore. */
+  private static InetAddress nameless(InetAddress ip) {
+    try {
+      return InetAddress.getByName(ip.getHostAddress());
+    } catch (UnknownHostException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

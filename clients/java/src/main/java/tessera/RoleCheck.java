@@ -1,5 +1,6 @@
 package tessera;
 
+import com.google.common.base.Ascii;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,9 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLEngine;
@@ -22,6 +25,8 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * checks, since a company's authority certifies other servers too.
  */
 final class RoleCheck extends X509ExtendedTrustManager {
+  private static final Integer DNS_NAME = 2;
+
   private final X509ExtendedTrustManager usual;
   private final List<String> roles;
 
@@ -56,7 +61,14 @@ final class RoleCheck extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
       throws CertificateException {
-    usual.checkServerTrusted(chain, kind, engine);
+    String host = engine.getPeerHost();
+    if (host.contains("_")) {
+      // The JDK matches no certificate with such a name.
+      usual.checkServerTrusted(chain, kind);
+      checkName(chain[0], host);
+    } else {
+      usual.checkServerTrusted(chain, kind, engine);
+    }
     if (!hasRole(chain[0])) {
       throw new CertificateException("its certificate is not a " + roles.get(0) + "'s");
     }
@@ -93,6 +105,21 @@ final class RoleCheck extends X509ExtendedTrustManager {
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return usual.getAcceptedIssuers();
+  }
+
+  /** A wildcard stands for the whole first label. */
+  private static void checkName(X509Certificate certificate, String host)
+      throws CertificateException {
+    List<String> spellings = List.of(host, host.replaceFirst("^[^.]+\\.", "*."));
+    boolean isNamed =
+        Stream.ofNullable(certificate.getSubjectAlternativeNames())
+            .flatMap(Collection::stream)
+            .filter(name -> DNS_NAME.equals(name.get(0)))
+            .map(name -> (String) name.get(1))
+            .anyMatch(name -> spellings.stream().anyMatch(it -> Ascii.equalsIgnoreCase(it, name)));
+    if (!isNamed) {
+      throw new CertificateException("its certificate is not for " + host);
+    }
   }
 
   private boolean hasRole(X509Certificate certificate) throws CertificateException {

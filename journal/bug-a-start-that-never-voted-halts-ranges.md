@@ -45,4 +45,4 @@ An independent, model-run test lost no write, and found two more cases of the ki
 
 - **A trusted disk was ignored.** The only peer that had met two starts of a copy told another of their numbers, and died. That other then dropped all that the right disk said, as coming from an earlier incarnation, even after `tessera node trust`.
   The word now has the node start again above every number that it has been told of. `a_trusted_disk_is_heard_by_a_peer_that_was_only_told_of_later_starts` shows it. Without a word the node does not do that, since a machine that was left running could then outnumber its successor.
-- **A copy that goes on in one range still halts the ranges in which it only waited.** Idleness belongs to the whole start. This is open, and no fix has been tried. A start would have to name the ranges in which it has gone on, and a halt would have to await the witnesses of the others.
+- **A copy that went on in one range still halted the ranges in which it only waited.** That has [a fix of its own](bug-an-old-copy-that-goes-on-in-one-range-halts-the-ranges-where-it-waited.md).

@@ -10,8 +10,8 @@ use crate::flow::{LagGauge, RoundGauge};
 use crate::format::envelope::Plight;
 use crate::format::fact::Fact;
 use crate::peers::Links;
-use crate::trust::idle::IdleStarts;
-use crate::trust::incarnation::{Chain, LastSeen};
+use crate::trust::idle::{IdleStarts, Waiting};
+use crate::trust::incarnation::Chain;
 use crate::trust::token::TokenClaim;
 
 pub(crate) struct NodeState {
@@ -54,10 +54,15 @@ impl NodeState {
 }
 
 impl Context {
-    /// Journals that the latest start of this node or a peer is idle, or with `None` that it is not.
-    pub fn note_idleness(&mut self, node: NodeId, last_active: Option<LastSeen>) {
-        if self.map.version() >= ClusterVersion::V9 && self.node.idle_starts.set(node, last_active) {
-            self.write(Fact::Idle(node, last_active));
+    /// Journals that the latest start of this node or a peer is waiting, or with `None` that it is not.
+    pub fn note_idleness(&mut self, node: NodeId, waiting: Option<Waiting>) {
+        if self.map.version() >= ClusterVersion::V9 && self.node.idle_starts.set(node, waiting) {
+            self.write(Fact::Idle(node, waiting.map(Box::new)));
         }
+    }
+
+    pub fn end_own_idleness(&mut self) {
+        let waiting = self.node.idle_starts.get(self.me);
+        self.note_idleness(self.me, waiting.map(|it| Waiting { last_active: None, ..it }));
     }
 }

@@ -6,5 +6,6 @@ pub(super) mod incarnations;
 pub(super) mod lineage;
 pub(super) mod rejoin_right;
 pub(super) mod rollback;
+mod spared_ranges;
 mod unconfirmed_reports;
 mod unproven_starts;

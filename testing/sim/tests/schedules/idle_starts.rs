@@ -231,3 +231,73 @@ fn slip_at_random(seed: u64) {
 fn random_starts_on_the_wrong_disk_lose_no_write_and_halt_no_range() {
     (0..100).for_each(slip_at_random);
 }
+
+/// 1 was copied, and has since written to the first range without 2. On the copy, it has heard all voters of the second
+/// range, which are 2 and 4, and waits in the first and third.
+fn on_a_copy_that_goes_on_in_one_range() -> Script {
+    let mut cluster = unattended(&[&[1, 2, 3], &[1, 2, 4], &[1, 3, 5]]);
+    cluster.commit(1, &["k0"]);
+    [2, 4].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.run_for(ms(3000));
+    cluster.kill(1);
+    cluster.back_up(1);
+    cluster.start(1);
+    cluster.run_for(ms(3000));
+    cluster.commit(3, &["k0"]);
+    cluster.isolate(&[1, 2, 4]);
+    cluster.swap_disks(1);
+    cluster.run_for(ms(10));
+    [2, 4, 1].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run_for(ms(3000));
+    cluster.commit(4, &["k1"]);
+    cluster
+}
+
+fn return_to_the_right_folder(cluster: &mut Script) {
+    cluster.kill(1);
+    cluster.run_for(ms(10));
+    cluster.lift_all();
+    cluster.expect_set_aside(1);
+    change_folders(cluster);
+}
+
+#[test]
+fn an_old_copy_that_goes_on_in_one_range_halts_no_other() {
+    let stories: [fn(&mut Script); 4] = [
+        |_| {},
+        |cluster| restart_often(cluster, 1, 4),
+        |cluster| restart_often(cluster, 2, 4),
+        |cluster| {
+            cluster.crash(1);
+            cluster.start(1);
+            cluster.run_for(ms(3000));
+        },
+    ];
+    for story in stories {
+        let mut cluster = on_a_copy_that_goes_on_in_one_range();
+        story(&mut cluster);
+        return_to_the_right_folder(&mut cluster);
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.count(Event::RangeHalted), 0);
+        assert_ne!(cluster.report(1).id, Some(NodeId(1)));
+        assert_eq!([cluster.read(2, "k0"), cluster.read(2, "k1")], ["1,2,", "3,"]);
+        cluster.finish();
+    }
+}
+
+/// The copy is trusted, and goes on with 2. Only 4, which has not seen that, is heard at first.
+#[test]
+fn an_old_copy_that_was_trusted_after_it_was_last_seen_waiting_halts_its_range() {
+    for lateness in [100, 5000].map(ms) {
+        let mut cluster = on_a_copy_that_goes_on_in_one_range();
+        cluster.isolate(&[4]);
+        cluster.overrule(1, cluster.word_for(1));
+        cluster.run_for(ms(3000));
+        return_to_the_right_folder(&mut cluster);
+        let late = cluster.hold(|parcel| parcel.from.0 == 2);
+        cluster.run_for(lateness);
+        assert!(cluster.count(Event::RollbackFound) > 0);
+        cluster.lift(late);
+        cluster.run_until(|cluster| cluster.count(Event::RangeHalted) > 0);
+    }
+}

@@ -29,12 +29,24 @@ pub(in crate::member) struct PassedOver {
 impl Member {
     /// Whether the sender has `seen` only an idle start, of a disk that had done nothing which this one lacks.
     pub(super) fn may_pass_over(&self, packet: &Packet, seen: LastSeen) -> bool {
-        let is_ours =
-            |point| self.context.node.chain.contains(point) && !self.is_rolled_back_from(packet.from, point);
+        let last_active = packet.starts.idleness().recipient.and_then(|it| it.last_active);
         self.context.map.version() >= ClusterVersion::V9
             && self.incarnations.exposed_by.is_none()
             && seen.number < NUMBER_MAX
-            && packet.starts.idleness().recipient.is_some_and(is_ours)
+            && last_active.is_some_and(|point| self.has_reached(packet.from, point))
+    }
+
+    /// Whether this disk has all that the peer knows of that point.
+    pub(super) fn has_reached(&self, peer: NodeId, point: LastSeen) -> bool {
+        self.context.node.chain.contains(point) && !self.is_rolled_back_from(peer, point)
+    }
+
+    pub(in crate::member) fn end_waiting_if_over(&mut self) {
+        let context = &mut self.context;
+        let has_gone_on = context.node.idle_starts.get(context.me).is_some_and(|it| it.last_active.is_none());
+        if has_gone_on && !self.replicas.are_recollecting() {
+            context.note_idleness(context.me, None);
+        }
     }
 
     /// That start may have gone on since the witness last heard it, so no replica goes on without an absent voter.
@@ -80,8 +92,8 @@ impl Member {
         let has_met_us = || node.links.get(peer).is_some_and(|link| link.session.has_met_us);
         let passed_over = self.incarnations.passed_over.number;
         Idleness {
-            sender: node.idle_starts.last_active(self.context.me),
-            recipient: node.idle_starts.last_active(peer),
+            sender: node.idle_starts.get(self.context.me),
+            recipient: node.idle_starts.get(peer),
             passed_over: if passed_over == 0 || has_met_us() { 0 } else { passed_over },
         }
     }
@@ -89,8 +101,8 @@ impl Member {
     /// After a checkpoint.
     pub(in crate::member) fn repeat_idle_starts(&mut self) {
         let (context, passed_over) = (&mut self.context, &self.incarnations.passed_over);
-        for (node, point) in context.node.idle_starts.keep_only(|node| is_remembered(&context.map, node)) {
-            context.write(Fact::Idle(node, Some(point)));
+        for (node, waiting) in context.node.idle_starts.keep_only(|node| is_remembered(&context.map, node)) {
+            context.write(Fact::Idle(node, Some(Box::new(waiting))));
         }
         if passed_over.number > 0 && passed_over.renewed_in.is_none() {
             context.write(Fact::PassedOver(passed_over.number));

@@ -3,10 +3,11 @@
 
 use std::collections::VecDeque;
 
-use tessera_map::Map;
+use tessera_map::{Map, Range};
 use tessera_model::{Instant, NodeId, Position};
 
 use super::idle_starts::PassedOver;
+use super::spared_ranges::Inquiry;
 use crate::context::Context;
 use crate::format::envelope::{Packet, Starts};
 use crate::format::message::Message;
@@ -35,6 +36,7 @@ pub(in crate::member) struct Incarnations {
     /// The witness that has shown this node's disk to be old, and by which point. The node now only passes on which
     /// ranges must halt.
     pub exposed_by: Option<(String, LastSeen)>,
+    pub inquiry: Option<Inquiry>,
     pub used_tokens: UsedTokens,
     pub passed_over: PassedOver,
     /// What the anchor says until this incarnation is synced.
@@ -93,12 +95,13 @@ impl Member {
             self.replicas.on_met();
         }
         let (idleness, idle_starts) = (packet.starts.idleness(), &node.idle_starts);
-        let mut last_active = idle_starts.last_active(from);
+        let mut waiting = idle_starts.get(from);
         let follows = |known, chain: &Chain| {
             chain.follows(known, packet.sender.last_heard)
                 || known.number <= idleness.passed_over
                     && idle_starts
-                        .last_active(from)
+                        .get(from)
+                        .and_then(|it| it.last_active)
                         .is_some_and(|point| chain.follows(point, packet.sender.last_heard))
         };
         let is_readable = match (&mut link.session.last_seen, &packet.chain) {
@@ -106,7 +109,7 @@ impl Member {
                 if known.incarnation == packet.sender.incarnation && !packet.sender.is_behind(*known) =>
             {
                 *known = packet.sender;
-                last_active = idleness.sender.and(last_active);
+                waiting = waiting.zip(idleness.sender).map(|(known, said)| known.narrowed_by(said));
                 true
             }
             // It is an old packet, or from a machine that was set back. The answer tells the sender which.
@@ -119,7 +122,7 @@ impl Member {
             }
             (known, Some(chain)) if known.is_none_or(|(known, _)| follows(known, chain)) => {
                 let earlier = known.map(|(known, _)| known);
-                last_active = idleness.sender.map(|point| idle_starts.with_last_note(from, earlier, point));
+                waiting = idleness.sender.map(|said| idle_starts.with_last_notes(from, earlier, said));
                 let position =
                     context.journal.write(context.clock.monotonic(), &Fact::Sighted(from, packet.sender));
                 link.begin_session(Session {
@@ -135,7 +138,7 @@ impl Member {
         };
         // The sender would not read that answer under a map that lacks one of its removal secrets.
         link.session.ask_for_news |= !is_readable && packet.epoch > context.map.epoch();
-        context.note_idleness(from, last_active);
+        context.note_idleness(from, waiting);
         if !is_readable || owes_proof {
             context.write_to(from);
         }
@@ -172,21 +175,24 @@ impl Member {
         context.count(Event::RollbackFound);
         // An operator who took the disk back knew that it lacks something, but not what an absent holder has.
         let is_pardoned = context.node.chain.is_reinstated_after(seen);
+        let may_spare = !(is_rolled_back || has_strayed || is_pardoned) && self.shows_a_waiting_start(packet);
+        let context = &mut self.context;
         if self.incarnations.exposed_by.is_none() {
-            let is_concerned = |holders: &[NodeId]| !is_pardoned || holders.contains(&packet.from);
+            let is_concerned = |range: &Range| !is_pardoned || range.holders().contains(&packet.from);
             let last_heard = context.node.links.get(packet.from).expect("the sender has a link").last_heard;
             let lost_token = self.incarnations.used_tokens.explain(seen, last_heard, &context.node.chain);
             // Otherwise the token has bound no start, or others have run in this disk's place.
             let was_barred = lost_token && context.map.settings().strict_restarts && !is_pardoned;
-            let last_active = packet.starts.idleness().recipient;
+            let last_active = packet.starts.idleness().recipient.and_then(|it| it.last_active);
             let lacked = last_active.filter(|&point| !context.node.chain.contains(point)).unwrap_or(seen);
-            self.replicas.halt_those_spoilt_since(
-                context,
-                context.node.chain.first_after_losing(lacked),
-                was_barred,
-                is_concerned,
-            );
+            let since = context.node.chain.first_after_losing(lacked);
+            if may_spare {
+                self.ask_for_witnesses(since, was_barred);
+            } else {
+                self.replicas.halt_those_spoilt_since(context, since, was_barred, is_concerned);
+            }
         }
+        self.hear_witness(packet.from, may_spare);
         if is_pardoned {
             return false;
         }
@@ -205,6 +211,7 @@ impl Member {
 
     pub(in crate::member) fn exit_if_exposed(&mut self) {
         if !self.awaits_witnesses_of_rollback()
+            && !self.awaits_inquiry()
             && let Some((witness, lacked)) = &self.incarnations.exposed_by
             && !self.replicas.alone_know_of_a_halt(&self.context)
         {

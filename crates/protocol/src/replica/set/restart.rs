@@ -48,6 +48,10 @@ impl Replicas {
         })
     }
 
+    pub fn are_recollecting(&self) -> bool {
+        self.all.values().any(|replica| replica.recollection.is_some())
+    }
+
     pub fn all_vouched(&self) -> bool {
         self.all.values().all(|replica| has_started(replica))
     }
@@ -61,19 +65,33 @@ impl Replicas {
     }
 
     /// This incarnation of the node, and those after it, ran on a disk that was rolled back. `among` is given each
-    /// range's holders. If the incarnation that the disk lacks `was_barred` by a token, the ranges that go by tokens
+    /// range. If the incarnation that the disk lacks `was_barred` by a token, the ranges that go by tokens
     /// have lost nothing.
     pub fn halt_those_spoilt_since(
         &mut self,
         context: &mut Context,
         incarnation: u64,
         was_barred: bool,
-        among: impl Fn(&[NodeId]) -> bool,
+        among: impl Fn(&Range) -> bool,
     ) {
         let is_spared = |replica: &Replica| was_barred && goes_by_tokens(&replica.group);
         let concerned =
-            self.all.values_mut().filter(|replica| among(replica.group.holders()) && !is_spared(replica));
+            self.all.values_mut().filter(|replica| among(&replica.group.range) && !is_spared(replica));
         concerned.for_each(|replica| replica.halt_if_spoilt_since(context, incarnation));
+    }
+
+    /// Those that have gone on without a holder since this incarnation, in a range where a waiting start from another
+    /// disk may have done so too. The `witnesses` have met that start, and have seen it do no such thing.
+    pub fn spoilt_beside(&self, context: &Context, incarnation: u64, witnesses: &[NodeId]) -> Vec<RangeId> {
+        let vouchers = context.node.links.iter().filter(|(_, link)| link.session.has_met_us());
+        let heard = Vec::from_iter(vouchers.map(|(node, _)| node).chain(witnesses.iter().copied()));
+        // If every quorum has a witness, one of those has forgotten that it went on with this disk.
+        let is_in_doubt = |replica: &Replica| {
+            replica.standing.is_spoilt_since(incarnation)
+                && (replica.could_do_without(context, &heard)
+                    || !replica.could_do_without(context, witnesses))
+        };
+        self.all.values().filter(|replica| is_in_doubt(replica)).map(|replica| replica.group.id()).collect()
     }
 
     pub fn could_any_do_without(&self, context: &Context, witnesses: &[NodeId]) -> bool {

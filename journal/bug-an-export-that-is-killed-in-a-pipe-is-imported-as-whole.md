@@ -6,6 +6,6 @@
 
 **Cause.** [The first fix](bug-an-import-takes-what-a-failed-export-has-left.md) saw to it that no write ends with a line. But a pipe takes a large write page by page, and a kill can end a write to a file at any page too.
 
-**Fix.** A pipe gets writes of 4 KiB at most, which it takes whole or not at all. A file is made longer before each write, so a kill leaves zeros at its end. That costs 64 times as many writes to a pipe. A file that is opened for appending cannot be made longer first, so a kill within a write can still leave it at the end of a line. Only a closing line would show that, and programs that follow the manual take every line for a row.
+**Fix.** A pipe gets writes of 4 KiB at most, which it takes whole or not at all. A file is made longer before each write, so a kill leaves zeros at its end. That costs 64 times as many writes to a pipe. A file that is opened for appending needed [a fix of its own](bug-an-export-that-is-killed-while-it-appends-is-imported-as-whole.md).
 
-**Test.** `an_export_that_is_killed_while_its_pipe_is_full_is_refused`, and the script of this name. No test kills a write to a file.
+**Test.** `an_export_that_is_killed_while_its_pipe_is_full_is_refused`, and the script of this name.

@@ -1377,6 +1377,7 @@ type ArchiveReport struct {
 	HasLeftovers  bool                   `protobuf:"varint,4,opt,name=has_leftovers,json=hasLeftovers,proto3" json:"has_leftovers,omitempty"`
 	LogLosses     uint64                 `protobuf:"varint,5,opt,name=log_losses,json=logLosses,proto3" json:"log_losses,omitempty"`
 	UnshippedFrom uint64                 `protobuf:"varint,6,opt,name=unshipped_from,json=unshippedFrom,proto3" json:"unshipped_from,omitempty"`
+	TellsOfItsLog bool                   `protobuf:"varint,7,opt,name=tells_of_its_log,json=tellsOfItsLog,proto3" json:"tells_of_its_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,6 +1452,13 @@ func (x *ArchiveReport) GetUnshippedFrom() uint64 {
 		return x.UnshippedFrom
 	}
 	return 0
+}
+
+func (x *ArchiveReport) GetTellsOfItsLog() bool {
+	if x != nil {
+		return x.TellsOfItsLog
+	}
+	return false
 }
 
 type ArchivedSpan struct {
@@ -2626,6 +2634,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_Revoke
 	//	*ChangeRequest_Unrevoke
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
+	Keepers       []uint32               `protobuf:"varint,70,rep,packed,name=keepers,proto3" json:"keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2809,6 +2818,13 @@ func (x *ChangeRequest) GetUnrevoke() string {
 		}
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetKeepers() []uint32 {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
 }
 
 type isChangeRequest_Change interface {
@@ -5279,7 +5295,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05_life\"6\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x04R\brequests\"\xda\x01\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\"\x83\x02\n" +
 	"\rArchiveReport\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12.\n" +
@@ -5287,7 +5303,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rhas_leftovers\x18\x04 \x01(\bR\fhasLeftovers\x12\x1d\n" +
 	"\n" +
 	"log_losses\x18\x05 \x01(\x04R\tlogLosses\x12%\n" +
-	"\x0eunshipped_from\x18\x06 \x01(\x04R\runshippedFrom\"\xbb\x01\n" +
+	"\x0eunshipped_from\x18\x06 \x01(\x04R\runshippedFrom\x12'\n" +
+	"\x10tells_of_its_log\x18\a \x01(\bR\rtellsOfItsLog\"\xbb\x01\n" +
 	"\fArchivedSpan\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -5400,7 +5417,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\battempts\x18\x03 \x03(\fR\battempts\"p\n" +
 	"\rWaitsResponse\x12/\n" +
 	"\alongest\x18\x01 \x03(\v2\x15.tessera.v1.TimeSpentR\alongest\x12.\n" +
-	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"\x9e\x05\n" +
+	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"\xb8\x05\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -5419,7 +5436,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\vstop_backup\x183 \x01(\v2\x16.tessera.v1.StopBackupH\x00R\n" +
 	"stopBackup\x12\x18\n" +
 	"\x06revoke\x18< \x01(\tH\x00R\x06revoke\x12\x1c\n" +
-	"\bunrevoke\x18= \x01(\tH\x00R\bunrevokeB\b\n" +
+	"\bunrevoke\x18= \x01(\tH\x00R\bunrevoke\x12\x18\n" +
+	"\akeepers\x18F \x03(\rR\akeepersB\b\n" +
 	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"4\n" +
 	"\aArchive\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +

@@ -122,6 +122,8 @@ struct Wish {
     deadline: Instant,
     /// Those who were asked for its sake whether they are fit.
     guarantors: Nodes,
+    /// It lapses unless these members are present.
+    keepers: Vec<NodeId>,
 }
 
 impl Wish {
@@ -136,11 +138,22 @@ impl Wish {
 
 impl Amender {
     pub fn wish(&mut self, context: &mut Context, asker: Option<Asker>, change: Change) {
+        self.wish_beside(context, asker, change, vec![]);
+    }
+
+    pub fn wish_beside(
+        &mut self,
+        context: &mut Context,
+        asker: Option<Asker>,
+        change: Change,
+        keepers: Vec<NodeId>,
+    ) {
         let wish = Wish {
             change,
             asker,
             deadline: context.now() + context.timing.request,
             guarantors: Nodes::new(),
+            keepers,
         };
         let drafted = self.drafted.iter().flat_map(|(_, wishes)| wishes);
         let mut known = self.pending.iter().chain(drafted).chain(self.checking.iter().map(|(wish, _)| wish));
@@ -246,11 +259,16 @@ impl Amender {
     }
 
     fn draft(&mut self, context: &Context) {
-        let changes = self.pending.iter().map(|wish| &wish.change);
+        let has_lapsed = |wish: &mut Wish| !wish.keepers.iter().all(|&node| context.map.is_present(node));
+        self.doubted.extend(self.pending.extract_if(.., has_lapsed).map(|wish| (wish, Refusal::Outdated)));
+        // A wish with keepers comes first in its epoch, since an earlier change might give one of them up.
+        let later = (1..self.pending.len()).find(|&index| !self.pending[index].keepers.is_empty());
+        let count = later.unwrap_or(self.pending.len());
+        let changes = self.pending[..count].iter().map(|wish| &wish.change);
         let (delta, results) =
             context.map.draft_knowing(changes, &|node, range| self.fitness.is_fit(node, range));
         let mut wishes = Vec::new();
-        for (wish, result) in self.pending.drain(..).zip(results) {
+        for (wish, result) in self.pending.drain(..count).zip(results) {
             match result {
                 Ok(()) => wishes.push(wish),
                 Err(refusal) if wish.asker.is_some() => self.doubted.push((wish, refusal)),

@@ -86,13 +86,12 @@ async fn replace(cluster: &mut Cluster, node: NodeId) -> Result<bool> {
         ));
         return Ok(false);
     }
-    let condemn = async {
-        crate::backup::check_loss(cluster, &[node]).await?;
-        note(format_args!("{name} sets its disk aside, and is filled again"));
-        cluster.avoid(&name).await;
-        cluster.change(Change::Condemn(node.0), |map| !map.is_present(node)).await
+    let check = async |cluster: &Cluster| {
+        let keepers = crate::backup::check_loss(cluster, &[node]).await;
+        keepers.inspect(|_| note(format_args!("{name} sets its disk aside, and is filled again")))
     };
-    match condemn.await {
+    cluster.avoid(&name).await;
+    match cluster.change_if(check, Change::Condemn(node.0), |map| !map.is_present(node)).await {
         Err(refusal) if Exit::of(&refusal) == Some(Exit::Refused) => {
             note(format_args!("{name} is left as it is: {refusal}"));
             return Ok(false);

@@ -6,6 +6,7 @@
 //! there if the operator or a peer names it.
 
 mod currency;
+mod keepers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
+pub use self::keepers::Keepers;
 use crate::certificate;
 use crate::exit::{self, Exit};
 use crate::output::{note, some_of};
@@ -240,7 +242,17 @@ impl Cluster {
     /// Returns with a map that has the change. If the answer is lost, the change is not sent again,
     /// since a refusal would then not mean that nothing changed: the map is watched until `made` holds.
     pub async fn change(&mut self, change: Change, made: impl Fn(&Map) -> bool) -> Result<()> {
-        let request = pb::ChangeRequest { change: Some(change) };
+        self.change_beside(&Keepers::default(), change, made).await
+    }
+
+    /// The same, but it is refused if the cluster has lost one of the keepers.
+    pub async fn change_beside(
+        &mut self,
+        keepers: &Keepers,
+        change: Change,
+        made: impl Fn(&Map) -> bool,
+    ) -> Result<()> {
+        let request = pb::ChangeRequest { change: Some(change), keepers: keepers.numbers() };
         let status = match self.submit(&request).await {
             Ok(pb::ChangeResponse { epoch }) => {
                 exit::note_change();

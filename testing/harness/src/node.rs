@@ -80,7 +80,7 @@ impl Node {
     pub async fn change_before(&self, change: Change, deadline: impl Future<Output = ()>) -> bool {
         let mut admin = self.admin.clone();
         tokio::select! {
-            answer = admin.change(pb::ChangeRequest { change: Some(change) }) => answer.is_ok(),
+            answer = admin.change(pb::ChangeRequest { change: Some(change), keepers: vec![] }) => answer.is_ok(),
             () = deadline => false,
         }
     }

@@ -111,6 +111,7 @@ pub fn report(
     };
     pb::ArchiveReport {
         since: since.0,
+        tells_of_its_log: true,
         has_leftovers,
         unshipped_from: unshipped_from.map_or(0, |time| time.0.max(1)),
         log_losses,

@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tessera_api::{name_of, pb};
 use tessera_console::ArchiveHealth;
-use tessera_map::Map;
+use tessera_map::{Map, Refusal};
 use tessera_model::{Key, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 use tonic::Code;
 
 use super::health::failures;
 use crate::alarms::needing;
-use crate::cluster::{Cluster, PATIENCE, ask, ask_each};
+use crate::cluster::{Cluster, Keepers, PATIENCE, ask, ask_each};
 use crate::exit::Exit;
 use crate::output::{note, some_of};
 
@@ -26,6 +26,8 @@ const READERS_MAX: usize = 2;
 #[derive(Clone, Copy, PartialEq)]
 enum Risk {
     None,
+    /// All is in the archive or in the others' logs.
+    Covered,
     HasLeftovers,
     /// Some writes were found nowhere else.
     Unaccounted,
@@ -33,11 +35,22 @@ enum Risk {
     Unknown,
 }
 
+impl Risk {
+    fn keepers(self, cluster: &Cluster, leavers: &[NodeId]) -> Keepers {
+        if self == Self::Covered { Keepers::all_but(cluster, leavers) } else { Keepers::default() }
+    }
+}
+
 /// Which logs count. Another command may be counting on a leaver that answers, so that one must not count on other leavers.
 #[derive(Clone, Copy, PartialEq)]
 enum Logs {
     OfAll,
     OfHolders,
+}
+
+/// A node of release 0.8.0 leaves that out, which reads as if it had shipped all. So it counts as silent.
+pub fn tells_of_its_log(report: &pb::ReportResponse) -> bool {
+    report.archive.as_ref().is_none_or(|archive| archive.tells_of_its_log)
 }
 
 /// Gives the nodes a few ticks to ship. One that `is_drained` must ship all that it has.
@@ -51,15 +64,17 @@ async fn assess(cluster: &Cluster, leavers: &[NodeId], is_drained: bool) -> Resu
         let report = reports.into_values().find(|report| !report.candidate);
         let logs = if report.is_some() { Logs::OfHolders } else { Logs::OfAll };
         let is_late = Instant::now() >= deadline;
-        let risk = match report.filter(|_| is_drained).map(|report| report.archive) {
-            Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
-            // One that has missed its drain cannot tell.
-            Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
-            // It is starting, and will tell soon.
-            Some(None) if !is_late => Risk::Unaccounted,
-            _ => risk_without(cluster, leavers, logs, &mut now).await?,
-        };
-        if matches!(risk, Risk::None | Risk::Unknown) || is_late {
+        let risk =
+            match report.filter(|report| is_drained && tells_of_its_log(report)).map(|report| report.archive)
+            {
+                Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
+                // One that has missed its drain cannot tell.
+                Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
+                // It is starting, and will tell soon.
+                Some(None) if !is_late => Risk::Unaccounted,
+                _ => risk_without(cluster, leavers, logs, &mut now).await?,
+            };
+        if matches!(risk, Risk::None | Risk::Covered | Risk::Unknown) || is_late {
             return Ok(risk);
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
@@ -111,17 +126,17 @@ async fn risk_without(
             let cut = ask(address, PATIENCE, async |admin| admin.cut_now(pb::CutNowRequest {}).await).await;
             *now = cut.ok().map(|cut| Timestamp(cut.at));
         }
-        now.inspect(|&now| kept.add(&Region { span: Span::data(), times: now..Timestamp::MAX }));
     }
+    now.inspect(|&now| kept.add(&Region { span: Span::data(), times: now..Timestamp::MAX }));
     let is_safe = |found: &pb::FindWritesResponse| regions_of(&found.lacking).without(&kept).is_empty();
     if all.iter().any(|(_, found)| is_safe(found)) {
-        return Ok(Risk::None);
+        return Ok(Risk::Covered);
     }
     for address in readers.iter().take(READERS_MAX) {
         if let Ok(found) =
             ask(address, READER_PATIENCE, async |admin| admin.find_writes(request(true)).await).await
         {
-            return Ok(if is_safe(&found) { Risk::None } else { Risk::Unaccounted });
+            return Ok(if is_safe(&found) { Risk::Covered } else { Risk::Unaccounted });
         }
     }
     Ok(Risk::Unaccounted)
@@ -154,35 +169,39 @@ fn regions_of<'a>(regions: impl IntoIterator<Item = &'a pb::Region>) -> Regions 
     regions.into_iter().map(region).collect()
 }
 
-pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result<()> {
+pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result<Keepers> {
     let why = match assess_drained(cluster, name).await? {
         Risk::HasLeftovers if !force => {
             "has unshipped writes, and may have their last copy; try again once it can write to the archive"
         }
         Risk::Unaccounted if !force => {
-            "is silent or cut off, and may have the last copy of unshipped writes; let it run until it has shipped them"
+            "is silent, cut off or of an older release, and may have the last copy of unshipped writes; let it run until it has shipped them"
         }
         risk => {
             warn(cluster, name, risk).await;
-            return Ok(());
+            let leaver = cluster.map.member_named(name).map(|member| member.id);
+            return Ok(if force { Keepers::default() } else { risk.keepers(cluster, leaver.as_slice()) });
         }
     };
     Err(Exit::Refused.because(format!("{name} {why}, or accept a gap in the archive with --force")))
 }
 
-/// It is silent if a range needs the disk. That has a refusal of its own, which `--force` would overrule too.
-pub async fn check_disowning(cluster: &Cluster, name: &str) -> Result<()> {
-    let node = cluster.node(name)?.id;
-    match check_loss(cluster, &[node]).await {
-        Err(_) if needing(&cluster.map, &cluster.reports(|_| true).await, node).is_some() => Ok(()),
-        checked => checked,
+/// If a range needs the disk too, the refusal says that instead, since `--force` would overrule both.
+pub async fn check_disowning(cluster: &Cluster, node: NodeId) -> Result<Keepers> {
+    let checked = check_loss(cluster, &[node]).await;
+    if checked.as_ref().is_err_and(|error| Exit::of(error) == Some(Exit::Refused))
+        && let Some(range) = needing(&cluster.map, &cluster.reports(|_| true).await, node)
+    {
+        return Err(Exit::Refused.because(Refusal::Needed(range, name_of(&cluster.map, node))));
     }
+    checked
 }
 
 /// Refuses unless the archive can do without these members' disks.
-pub async fn check_loss(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
-    if assess(cluster, nodes, false).await? != Risk::Unaccounted {
-        return Ok(());
+pub async fn check_loss(cluster: &Cluster, nodes: &[NodeId]) -> Result<Keepers> {
+    let risk = assess(cluster, nodes, false).await?;
+    if risk != Risk::Unaccounted {
+        return Ok(risk.keepers(cluster, nodes));
     }
     Err(Exit::Refused.because(format!(
         "the disk of {} may have the last copy of unshipped writes; let it ship them, or accept a gap in the archive with --force",
@@ -199,14 +218,16 @@ async fn warn(cluster: &Cluster, name: &str, risk: Risk) {
     let Some(member) = cluster.map.member_named(name).filter(|_| cluster.map.archive().is_some()) else {
         return;
     };
+    let reports = cluster.reports(|node| node == member.id).await;
     if let Risk::Unaccounted | Risk::Unknown = risk {
+        let why =
+            if reports.values().all(tells_of_its_log) { "does not answer" } else { "runs an older release" };
         return note(format_args!(
-            "warning: {name} does not answer, and may have unshipped writes; keep its data folder until \
+            "warning: {name} {why}, and may have unshipped writes; keep its data folder until \
              `tessera backup verify` finds no gap"
         ));
     }
     let leftovers = (risk == Risk::HasLeftovers).then(|| format!("{name} has unshipped writes"));
-    let reports = cluster.reports(|node| node == member.id).await;
     if let Some(words) =
         ArchiveHealth::of(&cluster.map, reports.values()).as_ref().and_then(failures).or(leftovers)
     {

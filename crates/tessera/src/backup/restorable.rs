@@ -14,7 +14,7 @@ use tessera_model::{Epoch, NodeId, RangeId, Timestamp};
 use tonic::Code;
 
 use super::health::failures;
-use super::last_copy::may_have_last_copy;
+use super::last_copy::{may_have_last_copy, tells_of_its_log};
 use crate::cluster::{Cluster, PATIENCE, ask};
 use crate::exit::Exit;
 use crate::output::{note, some_of};
@@ -79,10 +79,13 @@ pub async fn wait_until_restorable(cluster: &mut Cluster, new_base: bool) -> Res
 /// Also waits until no node has older writes that only it could ship. A new holder's base can make the present restorable before that.
 pub async fn wait_until_shipped(cluster: &mut Cluster) -> Result<Timestamp> {
     let at = wait_until_restorable(cluster, false).await?;
+    // Only a node of a later release can look for the writes of one that tells nothing.
+    let reports = cluster.reports(|_| true).await;
+    let can_look = reports.values().any(|report| report.archive.is_some() && tells_of_its_log(report));
     // A holder that does not serve neither ships nor learns what others have, so it counts as silent.
     let is_behind = |report: &pb::ReportResponse| {
         let archive = report.archive.as_ref().filter(|archive| report.serving || archive.has_leftovers)?;
-        Some((1..at.0).contains(&archive.unshipped_from))
+        (tells_of_its_log(report) || !can_look).then(|| (1..at.0).contains(&archive.unshipped_from))
     };
     let (mut left, mut shown_at) =
         (Vec::from_iter(cluster.present().map(|member| member.id)), Instant::now());

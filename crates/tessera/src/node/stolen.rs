@@ -20,7 +20,7 @@ use super::{ASKING_PAUSE, revoke};
 use crate::alarms::needing;
 use crate::backup::check_loss;
 use crate::certificate;
-use crate::cluster::{Cluster, PATIENCE, ask_each};
+use crate::cluster::{Cluster, Keepers, PATIENCE, ask_each};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{note, some_of};
@@ -38,11 +38,9 @@ pub async fn remove(cluster: &mut Cluster, name: &str, force: bool, common: &Com
         ));
     }
     if cluster.map.can_remove(name) {
-        if !force {
-            // The node's own word counts for nothing.
-            check_loss(cluster, &Vec::from_iter(cluster.map.member_named(name).map(|it| it.id))).await?;
-        }
-        revoke(cluster, name).await?;
+        // The node's own word counts for nothing.
+        let node = cluster.map.member_named(name).map(|it| it.id);
+        revoke(cluster, name, async |cluster| check(cluster, node.as_slice(), force).await).await?;
     } else if !cluster.map.has_removed(name) {
         return Err(Exit::Refused.because(format!(
             "there is no node {name}; `tessera cert revoke {name}` shuts out a key that was never a member's"
@@ -78,11 +76,9 @@ async fn disown_the_unaware(cluster: &mut Cluster, force: bool) -> Result<Vec<St
         }
         *cluster = Cluster::open(&addresses(&map, &aware)).await?;
         check_majorities(cluster, &unaware).await?;
-        if !force {
-            check_loss(cluster, &Vec::from_iter(unaware.iter().copied())).await?;
-        }
+        let keepers = check(cluster, &Vec::from_iter(unaware.iter().copied()), force).await?;
         for node in unaware {
-            disown(cluster, node).await?;
+            disown(cluster, node, &keepers).await?;
             let name = name_of(&map, node);
             note(format_args!(
                 "{name} has not confirmed, so its disk was given up; it is refilled when it runs"
@@ -90,6 +86,10 @@ async fn disown_the_unaware(cluster: &mut Cluster, force: bool) -> Result<Vec<St
             disowned.push(name);
         }
     }
+}
+
+async fn check(cluster: &Cluster, leavers: &[NodeId], force: bool) -> Result<Keepers> {
+    if force { Ok(Keepers::default()) } else { check_loss(cluster, leavers).await }
 }
 
 fn addresses(map: &Map, nodes: &Members) -> Vec<String> {
@@ -149,18 +149,23 @@ async fn check_majorities(cluster: &mut Cluster, unaware: &Members) -> Result<()
 }
 
 /// The first change is refused if a range needs the disk. The second sees to it that no operator takes the disk back.
-async fn disown(cluster: &mut Cluster, node: NodeId) -> Result<()> {
+async fn disown(cluster: &mut Cluster, node: NodeId, keepers: &Keepers) -> Result<()> {
     let is_gone = |map: &Map| !map.may_speak(node);
     let is_condemned =
         |map: &Map| is_gone(map) || map.rejoin_right(node).is_some_and(|it| it.condemned.is_some());
-    bring_about(cluster, Change::Condemn(node.0), is_condemned).await?;
-    bring_about(cluster, Change::Disown(node.0), is_gone).await
+    bring_about(cluster, keepers, Change::Condemn(node.0), is_condemned).await?;
+    bring_about(cluster, &Keepers::default(), Change::Disown(node.0), is_gone).await
 }
 
 /// The cluster forgets a lost member by itself once that holds nothing, and then refuses changes to it.
-async fn bring_about(cluster: &mut Cluster, change: Change, is_made: impl Fn(&Map) -> bool) -> Result<()> {
+async fn bring_about(
+    cluster: &mut Cluster,
+    keepers: &Keepers,
+    change: Change,
+    is_made: impl Fn(&Map) -> bool,
+) -> Result<()> {
     if !is_made(&cluster.map)
-        && let Err(error) = cluster.change(change, &is_made).await
+        && let Err(error) = cluster.change_beside(keepers, change, &is_made).await
     {
         cluster.refresh().await;
         if !is_made(&cluster.map) {

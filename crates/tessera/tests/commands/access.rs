@@ -173,7 +173,10 @@ async fn only_an_admin_changes_the_cluster_and_the_log_says_who() {
         for status in inspections {
             assert_eq!(status.map(|status| status.code()), (!inspects).then_some(Code::PermissionDenied));
         }
-        let split = pb::ChangeRequest { change: Some(pb::change_request::Change::Split("acct/7".into())) };
+        let split = pb::ChangeRequest {
+            change: Some(pb::change_request::Change::Split("acct/7".into())),
+            keepers: vec![],
+        };
         assert_eq!(admin.change(split).await.unwrap_err().code(), Code::PermissionDenied);
         assert_eq!(
             admin.found(pb::FoundRequest::default()).await.unwrap_err().code(),

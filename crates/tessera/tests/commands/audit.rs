@@ -19,7 +19,8 @@ async fn a_refused_caller_cannot_fill_the_log_on_one_connection_or_on_many() {
     for _ in 0..200 {
         let mut admin = tessera_client::admin(&dev.address(), Some(&tls)).unwrap();
         for _ in 0..5 {
-            let split = pb::ChangeRequest { change: Some(Change::Split(vec![1; 1000].into())) };
+            let split =
+                pb::ChangeRequest { change: Some(Change::Split(vec![1; 1000].into())), keepers: vec![] };
             assert_eq!(admin.change(split).await.unwrap_err().code(), Code::PermissionDenied);
         }
     }
@@ -49,7 +50,7 @@ async fn a_node_that_cannot_log_an_action_refuses_it_and_is_drained_through_anot
     let _n1 = Process::start_with_a_full_log(strings(&dev.node("n1")["argv"]).into_iter().skip(1));
     eventually("n1 serves", || (dev.run("put a/alice 1").code == Some(0)).then_some(()));
 
-    let split = pb::ChangeRequest { change: Some(Change::Split("unlogged".into())) };
+    let split = pb::ChangeRequest { change: Some(Change::Split("unlogged".into())), keepers: vec![] };
     let refusal = tessera_client::admin(&dev.address(), None).unwrap().change(split).await.unwrap_err();
     assert_eq!(tessera_api::trusted_code(&refusal), Code::ResourceExhausted);
     dev.run(&format!("node trust n1 --life {}", life_of(&dev, "n1").await))

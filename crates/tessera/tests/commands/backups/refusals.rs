@@ -21,7 +21,10 @@ async fn only_an_administrator_sets_an_archive_and_only_one_that_the_nodes_accep
             pb::ProbeArchiveRequest { archive: Some(archive.clone()), nonce: 1, first: true, trial: false };
         let refusals = [
             admin
-                .change(pb::ChangeRequest { change: Some(Change::StartBackup(archive.clone())) })
+                .change(pb::ChangeRequest {
+                    change: Some(Change::StartBackup(archive.clone())),
+                    keepers: vec![],
+                })
                 .await
                 .unwrap_err(),
             admin.probe_archive(probe).await.unwrap_err(),
@@ -41,7 +44,7 @@ async fn only_an_administrator_sets_an_archive_and_only_one_that_the_nodes_accep
     let ended = dev.run(&format!("backup start --to {url}"));
     let change = Some(Change::StartBackup(pb::Archive { url, ..archive }));
     let mut admin = connect(&dev, "admin").await.admin(&dev.address()).unwrap();
-    let refusal = admin.change(pb::ChangeRequest { change }).await.unwrap_err();
+    let refusal = admin.change(pb::ChangeRequest { change, keepers: vec![] }).await.unwrap_err();
     dev.wait_for_log("n1", "backup start --to (not a valid URL)");
     assert!(!format!("{ended:?} {refusal} {}", dev.log("n1")).contains(SECRET));
     ended.fails(2, "with no keys");

@@ -8,7 +8,7 @@ fn kill(dev: &Dev, name: &str) {
 }
 
 /// Moves the only range to these nodes.
-fn place_on(dev: &Dev, wanted: [&str; 3]) {
+fn place_on<const N: usize>(dev: &Dev, wanted: [&str; N]) {
     let range = dev.ranges().remove(0);
     let holders = strings(&range["replicas"]);
     let leavers = holders.iter().filter(|node| !wanted.contains(node));
@@ -99,4 +99,35 @@ fn a_stolen_node_takes_the_last_copy_of_no_write_with_it_unless_that_is_forced()
     dev.run("node remove n4 --force").succeeds();
     dev.run("node remove n4 --stolen").fails(1, "may have the last copy of unshipped writes");
     assert_eq!(strings(&dev.json("node remove n4 --stolen --force")["disowned"]), ["n5", "n6"]);
+}
+
+/// Each command waits for the frozen node after it has heard that the other's node has the writes.
+#[test]
+fn of_two_nodes_with_the_last_copies_that_are_disowned_at_once_one_keeps_its_disk() {
+    let mut place = Place::folder();
+    let (dev, mut bank, first) = start("--nodes 9 --zones 1 --ranges 1 --replicas 5", &place);
+    dev.run("settings --autopilot paused").succeeds();
+    dev.run("node drain n9").succeeds();
+    place_on(&dev, ["n4", "n5", "n6", "n7", "n8"]);
+    place.go_away();
+    bank.wait_for_transfers(100);
+    bank.close();
+    for step in ["node drain", "node remove --force"] {
+        let commands = ["n4", "n5", "n6"].map(|name| dev.spawn(step.split(' ').chain([name])));
+        commands.into_iter().for_each(|mut command| drop(command.wait().succeeds()));
+    }
+
+    dev.signal("n9", Signal::STOP);
+    let commands = ["n7", "n8"].map(|name| dev.spawn(["node", "disown", name]));
+    let mut ends = commands.map(|mut command| command.wait());
+    dev.signal("n9", Signal::CONT);
+    ends.sort_by_key(|ended| ended.code);
+    let [made, refused] = ends;
+    made.succeeds();
+    refused.fails(4, "may have the last copy of unshipped writes");
+
+    place.come_back();
+    let last = back_up(&dev, &bank, "stop");
+    assert!(place.window().contains(&first));
+    assert_exports(&place, &bank, [bank.acknowledged(), last]);
 }

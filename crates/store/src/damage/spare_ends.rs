@@ -4,7 +4,7 @@
 //! and the table with the newest notes speaks for all the others. A spare is never synced, since it is only a second chance:
 //! its blocks have their own checksums, which hold in no other table and at no other place.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -24,8 +24,15 @@ const WRITTEN_AT_ONCE_MAX: usize = 256;
 
 pub struct SpareEnds {
     folder: PathBuf,
-    /// Those that were written, or tried.
-    known: Mutex<BTreeSet<PathBuf>>,
+    known: Mutex<BTreeMap<PathBuf, Spare>>,
+}
+
+#[derive(PartialEq)]
+enum Spare {
+    /// A release that keeps no spares may have run since, and given the number to another table.
+    Found,
+    /// It was compared with its table, written, or tried.
+    Settled,
 }
 
 impl SpareEnds {
@@ -35,19 +42,23 @@ impl SpareEnds {
         // A power cut leaves the latest ones empty.
         found
             .retain(|spare| spare.metadata().is_ok_and(|it| it.len() > 0) || fs::remove_file(spare).is_err());
-        Self { folder, known: Mutex::new(found.into_iter().collect()) }
+        Self { folder, known: Mutex::new(found.into_iter().map(|spare| (spare, Spare::Found)).collect()) }
     }
 
     /// Leaves a spare for each of the tables that are live in `rows`, and no other.
     pub fn follow(&self, live: &[LiveFile], rows: &Path) {
         let mut known = self.known.lock();
         let wanted: BTreeSet<_> = live.iter().map(|table| place_of(&self.folder, table)).collect();
-        known.retain(|spare| wanted.contains(spare) || fs::remove_file(spare).is_err() && spare.exists());
-        let lacking = live.iter().filter(|table| known.insert(place_of(&self.folder, table)));
-        for table in lacking.take(WRITTEN_AT_ONCE_MAX) {
-            if let Some(end) = end_of(table, rows) {
-                _ = fs::create_dir_all(&self.folder)
-                    .and_then(|()| fs::write(place_of(&self.folder, table), end));
+        known.retain(|spare, _| wanted.contains(spare) || fs::remove_file(spare).is_err() && spare.exists());
+        let is_new = |table: &&LiveFile| {
+            known.insert(place_of(&self.folder, table), Spare::Settled) != Some(Spare::Settled)
+        };
+        for table in live.iter().filter(is_new).take(WRITTEN_AT_ONCE_MAX) {
+            let place = place_of(&self.folder, table);
+            if let Some(end) = end_of(table, rows)
+                && !fs::read(&place).is_ok_and(|spare| blocks::have_one_footer(&spare, &end))
+            {
+                _ = fs::create_dir_all(&self.folder).and_then(|()| fs::write(place, end));
             }
         }
     }

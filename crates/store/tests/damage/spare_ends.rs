@@ -5,6 +5,10 @@ use super::passing_over::{node_after, tables_with};
 use super::taking_back::Step;
 use super::*;
 
+fn spare(table: &std::path::Path) -> PathBuf {
+    table.with_file_name("../table-ends").join(table.with_extension("end").file_name().unwrap())
+}
+
 #[test]
 fn the_sound_blocks_of_a_table_whose_end_stays_bad_give_their_rows_back() {
     for place in [-20, -80, -500] {
@@ -44,8 +48,6 @@ fn a_spare_that_is_damaged_or_another_tables_gives_no_wrong_row() {
     for is_foreign in [false, true] {
         let mut node = node_after([Step::Put(100..160, 7), Step::Put(100..160, 8)]);
         let [older, table] = [7, 8].map(|byte| tables_with(&node, &label(byte)).remove(0));
-        let folder = node.disk.folder.path().join("table-ends");
-        let spare = |table: &PathBuf| folder.join(table.with_extension("end").file_name().unwrap());
         if is_foreign {
             fs::copy(spare(&older), spare(&table)).unwrap();
         } else {
@@ -66,4 +68,33 @@ fn spares_hold_no_values_and_go_with_their_tables() {
     fs::copy(&spares[0], &stale).unwrap();
     node.start();
     assert!(!stale.exists());
+}
+
+/// Release 0.8.0 leaves the spares as they are, and numbers its tables anew once it has given them up.
+#[test]
+fn a_start_replaces_the_spare_of_an_earlier_table_with_the_same_number() {
+    let mut node = node_after([Step::Put(100..160, 7), Step::Put(100..160, 8)]);
+    let [older, table] = [7, 8].map(|byte| tables_with(&node, &label(byte)).remove(0));
+    let own = fs::read(spare(&table)).unwrap();
+    fs::copy(spare(&older), spare(&table)).unwrap();
+    node.start();
+    assert!(fs::read(spare(&table)).unwrap() == own, "the stale spare stays");
+}
+
+/// Such a spare is a whole table, so it passes every checksum by itself.
+#[test]
+fn the_spare_of_another_table_of_notes_is_not_believed() {
+    let history = |byte| {
+        let node = node_after([Step::Put(100..160, byte)]);
+        (tables_with(&node, b"reach").pop().unwrap(), node)
+    };
+    let (table, mut node) = history(7);
+    let mut spares = (8..100).map(|byte| fs::read(spare(&history(byte).0)).unwrap());
+    let as_long = spares.find(|spare| spare.len() as u64 == table.metadata().unwrap().len());
+    fs::write(spare(&table), as_long.unwrap()).unwrap();
+    flip_only(&table, -20);
+    for _start in 0..2 {
+        node.start();
+        assert!(node.has_lost_rows(), "the other notes were believed");
+    }
 }

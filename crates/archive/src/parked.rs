@@ -17,7 +17,15 @@ fn name_of((end, checksum): (Timestamp, u64)) -> String {
 
 impl Archive {
     pub fn park(&self, name: (Timestamp, u64), bytes: &[u8]) -> Result<()> {
-        self.store(&name_of(name), bytes, bytes.len() as u64).map(drop)
+        let (name, length) = (name_of(name), bytes.len() as u64);
+        // An earlier try may have been cut short.
+        if !self.store(&name, bytes, length)? && self.wait(self.bucket.size(&name))? < length {
+            self.wait(self.bucket.delete(vec![name.clone()]))?;
+            if !self.store(&name, bytes, length)? {
+                return Err(self.bucket.damaged(&name, "it is cut short, and cannot be replaced"));
+            }
+        }
+        Ok(())
     }
 
     /// Gives no bytes if the archive lacks them, and fails if they may only be out of reach.

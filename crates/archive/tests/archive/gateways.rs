@@ -125,3 +125,13 @@ fn a_large_upload_may_take_longer_than_any_other_request() {
     });
     archive.park((Timestamp(1), 1), &vec![7; 6 << 20]).unwrap();
 }
+
+/// An upload that a gateway has cut short fails, and the node then parks the file again.
+#[test]
+fn a_parked_file_that_was_cut_short_is_stored_anew() {
+    let ((folder, archive), name) = (fresh(), (Timestamp(1), 1));
+    archive.park(name, b"writes").unwrap();
+    std::fs::write(&files(&folder.path().join("parked"))[0], b"wri").unwrap();
+    archive.park(name, b"writes").unwrap();
+    assert_eq!(archive.read_parked(name, 0..6).unwrap(), b"writes");
+}

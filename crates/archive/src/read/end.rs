@@ -14,7 +14,7 @@ use crate::{Archive, Gap, Region, Result, despite_deletions};
 pub struct End {
     /// The newest time that can be restored.
     pub at: Timestamp,
-    /// The backup was stopped in good order, and the cut has all that was answered until then.
+    /// The backup was stopped in good order, and the cut has all that was answered until then, and no later write.
     pub is_closed: bool,
     pub beyond: Beyond,
 }
@@ -57,7 +57,10 @@ impl Archive {
     fn find_end(&self, tick: Duration) -> Result<End> {
         let (closed, newest) = (self.last_closed()?, self.survey_newest()?);
         let at = *newest.window.end();
-        let is_closed = closed.is_some_and(|closed| newest.window.contains(&closed));
+        let is_closed = match closed.filter(|closed| newest.window.contains(closed)) {
+            Some(closed) => !self.has_writes(&Region::all_keys(closed..at))?,
+            None => false,
+        };
         let breaks = newest.coverage.breaks(&Region::all_keys(at..Timestamp::MAX));
         let (ends, gaps): (Vec<_>, Vec<_>) =
             breaks.into_iter().partition(|gap| gap.region.times.end == Timestamp::MAX);

@@ -105,3 +105,15 @@ fn a_writer_goes_by_the_period_of_an_archive_that_was_begun_again() {
     begin_again(tessera_model::ClusterId(5));
     fails_with(writer.put_note(NoteKind::Settings, 1, b""), &["belongs to cluster"]);
 }
+
+/// A backup that is started again at once may leave no gap.
+#[test]
+fn an_archive_is_closed_only_until_it_has_a_later_write() {
+    let (_folder, archive) = fresh();
+    base(10).write(&archive, &[]);
+    ship(&archive, 1, all(10..30), &[put(19, "a", "1")]);
+    archive.put_note(NoteKind::Closed, 20, &[]).unwrap();
+    assert!(archive.end(archive.tick()).unwrap().is_closed);
+    ship(&archive, 1, all(30..40), &[put(35, "a", "2")]);
+    assert!(!archive.end(archive.tick()).unwrap().is_closed);
+}

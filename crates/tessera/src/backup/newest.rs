@@ -39,10 +39,12 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
         Beyond::Nothing => {}
     }
     if is_closed {
-        note(format_args!("the archive was closed by `tessera backup stop`, and ends at {shown}"));
+        note(format_args!(
+            "the archive was closed by `tessera backup stop`, and ends at {shown}; it lacks any later write"
+        ));
     } else {
         note(format_args!(
-            "the archive was not closed, or before cluster version 9; it lacks whatever was confirmed after {shown}"
+            "the archive was not closed after its last write, or before cluster version 9; it lacks whatever was confirmed after {shown}"
         ));
     }
     Ok(at)

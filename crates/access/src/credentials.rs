@@ -164,7 +164,12 @@ impl Credentials {
                 [connector("h2")?, connector("tessera")?, connector("http/1.1")?, connector("h2")?],
             ))
         };
-        let (acceptors, connectors) = both().map_err(Error::at(&key_path))?;
+        let (acceptors, connectors) = both().map_err(|error| match error {
+            rustls::Error::InconsistentKeys(_) => {
+                Error::Untimely { path: key_path, problem: error.to_string() }
+            }
+            _ => Error::at(&key_path)(error),
+        })?;
         Ok(Self {
             files,
             identity,

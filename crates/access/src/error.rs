@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 pub enum Error {
     #[error("cannot use {path}: {problem}; `tessera cert --help` shows how to make certificates")]
     Unusable { path: PathBuf, problem: String },
-    #[error("cannot use {path}: {problem}; check this machine's clock, or renew the certificate")]
+    /// It may pass by itself, once the clock is right or a renewal has ended.
+    #[error("cannot use {path}: {problem}; check this machine's clock, or renew the certificate and its key")]
     Untimely { path: PathBuf, problem: String },
     #[error("{0} exists, and an authority is never replaced; choose another folder")]
     Exists(PathBuf),

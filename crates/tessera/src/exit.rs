@@ -23,7 +23,7 @@ Exit codes:
   65     the data folder is another node's, or in an unknown format; it was left as it is
   69     a port is taken
   71     out of threads, open files or memory
-  72     by its machine's clock, a node's certificate has expired or is not valid yet
+  72     a node's certificate has expired, is not valid yet, or does not fit its key
   74     the disk failed
   75     another process has the data folder
   76     the node's machine was restored from a snapshot; start the node again

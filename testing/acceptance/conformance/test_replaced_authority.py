@@ -4,28 +4,32 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import ExitStack, closing
+from pathlib import Path
 
 import grpc
 import pytest
 
-from cluster import eventually
+from cluster import Cluster, eventually
 from drivers import Driver, clients
 
 
 @pytest.fixture
-def certs(secured, tmp_path):
-    return shutil.copytree(secured.admin, tmp_path / "certs")
+def certs(secured: Cluster, tmp_path: Path) -> Path:
+    return Path(shutil.copytree(str(secured.admin), tmp_path / "certs"))
 
 
-def replace_authority(cluster, certs):
+def replace_authority(cluster: Cluster, certs: Path) -> None:
     new = certs.with_name("new")
     cluster.tessera(f"cert ca --dir {new}")
     cluster.tessera(f"cert admin alice --dir {new}")
     shutil.copytree(new / "alice", certs, dirs_exist_ok=True)
 
 
-def test_no_client_believes_a_node_of_the_old_authority(secured, certs, stack, monkeypatch):
+def test_no_client_believes_a_node_of_the_old_authority(
+    secured: Cluster, certs: Path, stack: ExitStack, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setenv("TESSERA_CERTS", str(certs))
     secured.tessera("put trusting 1000000")
     drivers = {
@@ -33,10 +37,10 @@ def test_no_client_believes_a_node_of_the_old_authority(secured, certs, stack, m
         for name, command in clients().items()
     }
 
-    def is_served(name):
+    def is_served(name: str) -> bool:
         return drivers[name].ask("pay", "trusting", "trusted", "trusts", "-") == ["committed"]
 
-    def served():
+    def served() -> list[bool]:
         with ThreadPoolExecutor(len(drivers)) as pool:
             return list(pool.map(is_served, drivers))
 
@@ -45,16 +49,18 @@ def test_no_client_believes_a_node_of_the_old_authority(secured, certs, stack, m
     eventually(lambda: not any(served()))
 
 
-def test_no_consumer_follows_a_feed_of_the_old_authority(secured, certs, stack):
-    streams = []
+def test_no_consumer_follows_a_feed_of_the_old_authority(
+    secured: Cluster, certs: Path, stack: ExitStack
+) -> None:
+    streams: list[grpc.ServicerContext] = []
 
-    def follow(request, context):
+    def follow(request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         streams.append(context)
         while True:
             yield b""
             time.sleep(0.1)
 
-    def followers():
+    def followers() -> int:
         return sum(stream.is_active() for stream in streams)
 
     calls = {"Follow": grpc.unary_stream_rpc_method_handler(follow)}

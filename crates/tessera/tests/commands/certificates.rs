@@ -100,13 +100,17 @@ async fn an_open_connection_ends_with_its_certificate() {
 }
 
 #[test]
-fn a_node_whose_clock_is_outside_its_certificates_dates_is_started_again() {
+fn a_node_whose_certificate_may_soon_do_is_started_again() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().display();
     tessera(&format!("cert ca --dir {path}")).succeeds();
     tessera(&format!("cert node n1 --host 127.0.0.1 --valid-for 1s --dir {path}")).succeeds();
     std::thread::sleep(std::time::Duration::from_secs(3));
-    tessera(&format!("serve --name n1 --data-dir {path}/data --certs {path}/n1")).fails(72, "clock");
+    tessera(&format!("serve --name n1 --data-dir {path}/data --certs {path}/n1")).fails(72, "expired");
+
+    tessera(&format!("cert node n2 --host 127.0.0.1 --dir {path}")).succeeds();
+    fs::copy(format!("{path}/n1/tls.key"), format!("{path}/n2/tls.key")).unwrap();
+    tessera(&format!("serve --name n2 --data-dir {path}/data --certs {path}/n2")).fails(72, "tls.key");
 
     let unit = include_str!("../../../../deploy/tessera.service");
     let last = unit.lines().find_map(|line| line.strip_prefix("RestartPreventExitStatus=")).unwrap();

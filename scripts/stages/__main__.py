@@ -16,6 +16,7 @@ CARGO = "--release --locked --workspace"
 PYTEST = "pytest --quiet -p no:cacheprovider"
 MAVEN = 'mvn --batch-mode --offline --file clients/java -Dmaven.repo.local="$PWD/target/tools/maven"'
 CONFORMANCE, JAVA_TESTS = "testing/acceptance/conformance", "testing/acceptance/test_java_client.py"
+STORIES = "pytest --quiet testing/reproductions --seconds 1500"
 SHIPPING = "testing/acceptance/shipping"
 APART = f"--ignore {CONFORMANCE} --ignore {JAVA_TESTS} --ignore {SHIPPING}"
 PYTHON_TESTS = " ".join(
@@ -44,9 +45,8 @@ CHECKS = [
     Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
 ]
 FAULTS = [
-    Stage(
-        "open-bugs", 12, "pytest -q testing/reproductions -k 'not test_fixed_bug' --jobs 12 --seconds 1500"
-    ),
+    Stage("open-bugs", 12, f"{STORIES} -k 'not test_fixed_bug and not test_bug_stays_fixed' --jobs 12"),
+    Stage("fixed-bugs", 32, f"{STORIES} -k 'test_bug_stays_fixed or test_nine_stories' --jobs 12"),
     Stage("harness-scenarios", 6, "target/release/tessera-harness scenario"),
     Stage("harness", 6, "target/release/tessera-harness run --time 2m"),
     Stage("conformance", 6, ".ci/conformance"),

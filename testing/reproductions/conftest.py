@@ -31,5 +31,5 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[Story, Future[Resul
     stage = Stage(option.tessera.resolve(), option.logs, option.jobs, option.seconds)
     calls = [getattr(item, "callspec", None) for item in request.session.items]
     stories = [call.params["story"] for call in calls if call and "story" in call.params]
-    yield {story: stage.schedule(story) for story in stories}
+    yield {story: stage.schedule(story) for story in dict.fromkeys(stories)}
     stage.close()

@@ -9,27 +9,44 @@ from concurrent.futures import Future
 import pytest
 
 from stage import HERE, LIBRARY, ROOT, Result, Story, Verdict
-from stories import OPEN_BUGS, OTHER_STORIES
+from stories import OPEN_BUGS, OPEN_RACES, OTHER_STORIES
 
 FILES = [path for kind in ("py", "sh") for path in HERE.glob(f"*/*.{kind}")]
 SCRIPTS = sorted(str(path.relative_to(HERE)) for path in FILES if path.parent != LIBRARY)
 ALL = [Story(script, settings) for script in SCRIPTS for settings in ["", *OTHER_STORIES.get(script, [])]]
-OPEN = [Story(*line.split(maxsplit=1)) for line in OPEN_BUGS]
+OPEN = [Story(*line.split(maxsplit=1)) for line in OPEN_BUGS + OPEN_RACES]
+QUICK = [Story(*line.split(maxsplit=1)) for line in (HERE / "quick.txt").read_text().splitlines()]
 
 
 class BugShowed(Exception):
     pass
 
 
-# Not strictly, since a race that a script has to win can be lost.
-@pytest.mark.xfail(raises=BugShowed, strict=False)
-@pytest.mark.parametrize("story", OPEN, ids=str)
-def test_open_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
-    result = results[story].result()
+def judge(result: Result) -> None:
+    print(result.output)
     if result.verdict is Verdict.BUG:
         raise BugShowed(result)
     if result.verdict is not Verdict.RIGHT:
         pytest.skip(f"NO VERDICT: it {result}")
+
+
+@pytest.mark.xfail(raises=BugShowed, strict=True)
+@pytest.mark.parametrize("story", OPEN, ids=str)
+def test_open_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
+    judge(results[story].result())
+    if str(story) in OPEN_RACES:
+        pytest.skip("NO VERDICT: it lost its race, or the bug is fixed")
+
+
+@pytest.mark.parametrize("story", QUICK, ids=str)
+def test_bug_stays_fixed(story: Story, results: dict[Story, Future[Result]]) -> None:
+    judge(results[story].result())
+
+
+def test_nine_stories_in_ten_come_to_a_verdict(results: dict[Story, Future[Result]]) -> None:
+    verdicts = {story: result.result().verdict for story, result in results.items()}
+    without = [story for story, verdict in verdicts.items() if verdict not in (Verdict.RIGHT, Verdict.BUG)]
+    assert len(without) <= len(results) / 10
 
 
 @pytest.mark.parametrize("story", [story for story in ALL if story not in OPEN], ids=str)
@@ -42,6 +59,7 @@ def test_fixed_bug(story: Story, results: dict[Story, Future[Result]]) -> None:
 
 def test_tables_name_scripts_that_exist() -> None:
     assert {story.script for story in OPEN} | set(OTHER_STORIES) <= set(SCRIPTS)
+    assert set(QUICK) <= set(ALL) - set(OPEN)
 
 
 def test_documents_name_the_open_bugs_and_no_others() -> None:

@@ -2,9 +2,8 @@
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::FileExt;
 
-use rustix::fs::{FlockOperation, OFlags, fcntl_getfl, fcntl_lock, fcntl_setfl};
+use rustix::fs::{OFlags, fcntl_getfl};
 
 /// It is written only with the next row, or after the last.
 const LINE_END: &[u8] = b"\"}\n";
@@ -23,15 +22,14 @@ enum Kind {
     Pipe,
     File,
     AppendedFile,
-    /// Its file system lets nothing be overwritten, as after `chattr +a`.
-    AppendOnlyFile,
 }
 
 impl<'a> Output<'a> {
     pub fn new(file: &'a File) -> io::Result<Self> {
         let kind = match file.metadata()?.is_file() {
             false => Kind::Pipe,
-            true => locked(file, || kind_of(file))?,
+            true if fcntl_getfl(file)?.contains(OFlags::APPEND) => Kind::AppendedFile,
+            true => Kind::File,
         };
         Ok(Self { file, kind, buffer: Vec::new() })
     }
@@ -64,8 +62,7 @@ impl<'a> Output<'a> {
         let start = match self.kind {
             Kind::Pipe => return file.write_all(piece),
             Kind::File => file.stream_position()?,
-            Kind::AppendedFile => return locked(file, || append_over_zeros(file, piece)),
-            Kind::AppendOnlyFile => file.metadata()?.len(),
+            Kind::AppendedFile => file.metadata()?.len(),
         };
         // A kill ends a write at any page. The file then goes on with zeros. If it cannot grow, the write says so.
         if self.kind == Kind::File && file.metadata()?.len() == start {
@@ -82,36 +79,6 @@ impl<'a> Output<'a> {
         }
         Ok(())
     }
-}
-
-fn kind_of(file: &File) -> io::Result<Kind> {
-    if !fcntl_getfl(file)?.contains(OFlags::APPEND) {
-        return Ok(Kind::File);
-    }
-    Ok(overwriting(file, || Ok(Kind::AppendedFile)).unwrap_or(Kind::AppendOnlyFile))
-}
-
-/// Others may append too, so the zeros that a kill leaves must be appended to claim their place.
-fn append_over_zeros(mut file: &File, piece: &[u8]) -> io::Result<()> {
-    file.write_all(&vec![0; piece.len()])?;
-    let start = file.stream_position()?.saturating_sub(piece.len() as u64);
-    overwriting(file, || file.write_all_at(piece, start))
-}
-
-fn overwriting<T>(file: &File, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-    let flags = fcntl_getfl(file)?;
-    fcntl_setfl(file, flags - OFlags::APPEND)?;
-    let done = work();
-    fcntl_setfl(file, flags | OFlags::APPEND)?;
-    done
-}
-
-/// Exports that have inherited one open file share its position and its flags. Not every file system has locks.
-fn locked<T>(file: &File, work: impl FnOnce() -> T) -> T {
-    _ = rustix::io::retry_on_intr(|| fcntl_lock(file, FlockOperation::LockExclusive));
-    let done = work();
-    _ = fcntl_lock(file, FlockOperation::Unlock);
-    done
 }
 
 /// A line is whole JSON even without its line break.

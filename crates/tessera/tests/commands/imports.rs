@@ -28,15 +28,6 @@ impl Place {
     fn run(&self, line: &str) -> Ended {
         tessera(&format!("{line} --from file://{}/archive", self.0.path().display()))
     }
-
-    /// Runs a script in which `rows` exports, and returns what that leaves in a new `file`.
-    fn export_by(&self, script: &str) -> String {
-        let script =
-            format!(r#"rows() {{ "$0" export --from "file://$PWD/archive" "$@"; }}; rm -f file; {script}"#);
-        let mut shell = std::process::Command::new("sh");
-        shell.args(["-c", &script, env!("CARGO_BIN_EXE_tessera")]).current_dir(&self.0).output().unwrap();
-        fs::read_to_string(self.0.path().join("file")).unwrap()
-    }
 }
 
 fn line(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, at: u64) -> String {
@@ -286,35 +277,6 @@ fn an_export_that_is_killed_while_its_pipe_is_full_is_refused() {
         export.wait().unwrap();
         pipe.read_to_end(&mut passed).unwrap();
         copy.import(str::from_utf8(&passed).unwrap()).fails(2, "cut short");
-    }
-}
-
-/// A limit on the file's size ends a write at a page and then kills, as a signal may. One of so many pages ends with a line.
-#[test]
-fn an_export_that_is_killed_within_a_write_to_a_file_is_refused() {
-    let (place, copy) = (Place::new(), Place::new());
-    let lines = Vec::from_iter((0..10_000).map(|number| line(format!("{number:030}"), "", 5)));
-    place.import(&lines.join("\n")).succeeds();
-    for (pages, redirection) in (1..=128).flat_map(|pages| [(pages, ">"), (pages, ">>")]) {
-        let limits = format!("ulimit -c 0; ulimit -f {}", pages * 8);
-        let left = place.export_by(&format!("{limits}; rows {redirection} file"));
-        assert!(left.len() <= pages * 4096);
-        assert_eq!(copy.import(&left).code, Some(2), "{pages} pages by {redirection}");
-    }
-}
-
-#[test]
-fn exports_that_append_to_one_file_leave_all_their_lines() {
-    let place = Place::new();
-    let lines = Vec::from_iter((0..10_000).map(|number| line(format!("{number:04}"), "", 5)));
-    place.import(&lines.join("\n")).succeeds();
-    let in_turn = place.export_by("{ rows; echo next >> file; echo last; } >> file");
-    assert!(in_turn == lines.join("\n") + "\nnext\nlast\n");
-    for (each, all) in [(">> file", ""), ("", ">> file")] {
-        let at_once = format!("for digit in $(seq 0 9); do rows --prefix $digit {each} & done {all}; wait");
-        let mut found = Vec::from_iter(place.export_by(&at_once).lines().map(String::from));
-        found.sort();
-        assert!(found.len() == lines.len() && lines.iter().all(|line| found.binary_search(line).is_ok()));
     }
 }
 

@@ -18,6 +18,10 @@ Two other ways were weighed and not built. Checks in every part would still miss
 
 The new facts shifted the timing of `a_copy_ends_though_its_receiver_keeps_restarting`, which then needed more than its 30 restarts. A receiver now saves its place more often, and the test is unchanged.
 
-**What is left.** Preimages are kept in memory, since the journal would need one for every write. The bug remains if the source restarts too, or if more than 512 writes were unchecked.
+**Third fix.** Preimages were kept in memory, so the bug remained if the source restarted. A schedule with shifted timing showed that it also remained if the second straggler copied the first. Now the journal has every change to them, and the receiver of a whole copy takes over its source's. A replica drops them when anybody is outvoted, since they may be that one's.
+
+That costs one fact of roughly 80 bytes for each written key that was read, and up to 512 preimages for each holder in every checkpoint and every copy, a learner's too. Throughput was not measured. `a_credit_that_only_a_restarted_wrong_replica_has_applied_makes_no_money`, `preimages_that_are_kept_for_a_straggler_outlast_restarts` and `a_copy_of_a_copy_leaves_a_right_row_too` fail without it.
+
+**What is left.** The bug remains if 512 more writes follow before the source has forgotten the credit.
 
 **Tests.** `fresh_writes.rs` in the schedules, with the mutants `W10-fresh-rows`, `W10-passed`, `W10-preimages` and `W10-missed-preimages`. Its expected failure shows what is left. `a_copy_leaves_a_fresh_value_of_the_same_version_unless_tallies_may_have_passed` tests the store. The script of this name passes, and so does its variation `KILL=1`.

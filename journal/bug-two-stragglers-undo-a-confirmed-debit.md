@@ -11,4 +11,4 @@
 **Cost.** One byte in each list.
 
 **Tests.** `only_a_list_that_would_have_an_attempt_shows_that_its_sender_is_stuck_on_it`, and the script `two-stragglers-undo-a-confirmed-debit-and-the-money-is-spent-again.py`.
-Five attempts at a schedule for the simulator all passed without the fix, and were dropped. The replica must forget old floors just after a partial list, and in each schedule it seems to have forgotten them sooner. No storm had found it either.
+The schedule `a_straggler_does_not_replay_an_unfinished_funding_over_a_later_debit` fails without the fix. Five earlier ones did not. The replica must be frozen before it forgets, and stay so until its fellow has finished a later attempt, which takes many seconds of retries. No storm had found it.

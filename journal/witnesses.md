@@ -39,7 +39,7 @@ The storms are those of `tessera-sim run --harsh-wrong-rows --without late-fence
 | An operator had to choose, which is no failure. | 253 | 660 |
 
 `right_copies.rs` checks the proofs, and excuses nothing unless a fault has destroyed a right copy. Its first use showed that three seeds which looked like the proofs were [a bug](bug-a-dispute-that-shows-nobody-right-is-let-go.md).
-In the stuck seeds, 7101284 and 7103432, the only right replica has a hole, and refuses to be kept. The gap, in 7104064, is not traced. The wrong read is in 7101411.
+In the stuck seeds, 7101284 and 7103432, the only right replica has a hole, and refuses to be kept. The gap is in 7104064. The wrong read, in 7101411, is [fixed](bug-an-outvoted-replicas-part-is-believed.md).
 
 At cluster version 8, 150 seeds had the same digest as without the witnesses. Four later fixes hold at that version too: those for passive replicas, for unread rows, and two for outvoted rows.
 
@@ -58,8 +58,9 @@ The cost in throughput, for transfers, reads, scans and moves, has not been meas
 
 | what | test |
 |---|---|
-| A source that restarts loses its preimages, so [one unchecked credit](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) can still let two copies overwrite both right balances. | `a_credit_that_only_a_restarted_wrong_replica_has_applied_makes_no_money` |
-| The sums of quiet adds that pass one another have no check, and a slice is made by one replica. A wrong balance that never rests is archived until the hottest keys are compared. A second replica's hash of each slice would close that. | `the_sums_of_a_wrong_balance_that_never_rests_reach_no_slice` |
+| A source keeps only 512 preimages of the writes that it remembers, so [one unchecked credit](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) can still let two copies overwrite both right balances. | `a_credit_ahead_of_many_more_unchecked_writes_makes_no_money` |
+| The sums of quiet adds that pass one another have no check, and a slice is made by one replica. A wrong balance that never rests is archived until the hottest keys are compared. A second replica's hash of each slice would close that. Subtracting the adds that have passed a tally made this test pass, but not one whose adds pass others on a second key, so it was left out. | `the_sums_of_a_wrong_balance_that_never_rests_reach_no_slice` |
 | A lost row among keys that were deleted during a straggler's absence is [taken for deleted](bug-a-copy-takes-a-lost-row-for-deleted.md). | `a_copy_leaves_a_lost_row_among_many_that_were_deleted` |
 | A replica that is behind cannot be kept, although it may have the only right row. It lacks confirmed writes, so it would have to take a copy first and outvote its source afterwards. The alarm shows its value, for the operator to write. | `a_replica_that_is_behind_can_be_kept` |
-| A coordinator keeps the part of a replica that has since been outvoted, and believes it if the second abstains and the third dies. Dropping such parts was tried, but its script passed without the change too, so it was left out. | harsh seed 7101411, on the build of the figures above |
+| A leaver marks nothing in its log while a new generation has no floor. In the archive's gap, two stuck attempts outlasted the learner's patience, the move ended 70 ms after they did, and no other log had that stretch. Marking up to the parents' fence was built, but two schedules passed without it too, so it was left out. | harsh seed 7104064, at `0743b525` |
+| Two of 4,000 storms end with a wrong balance, each after a disk was wiped or disowned. In the second an operator kept a second-hand replica. Neither cause is known. | harsh seeds 9200600 and 9203741, at `f719f545` |

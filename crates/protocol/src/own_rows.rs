@@ -35,7 +35,7 @@ impl Spared {
     /// Whether the source's row of this version may have to give way. Only then need the receiver's be read.
     pub fn may_override(&self, key: &[u8], theirs: Version) -> bool {
         self.is_complete(key, theirs)
-            || self.own.cover(key) && !Preimage::of_key(&self.preimages, key).is_empty()
+            || self.own.cover(key) && !Preimage::of_key(&self.preimages, key, theirs).is_empty()
     }
 
     pub fn choose(&self, key: &[u8], theirs: Version, ours: Option<Row>) -> Kept {
@@ -46,8 +46,12 @@ impl Spared {
         if ours.version == theirs {
             return Kept::Ours(Some(ours));
         }
-        Preimage::contradict(Preimage::of_key(&self.preimages, key), &ours, self.deletions.latest(key))
-            .map_or(Kept::Theirs, |row| Kept::Ours(Some(row)))
+        Preimage::contradict(
+            Preimage::of_key(&self.preimages, key, theirs),
+            &ours,
+            self.deletions.latest(key),
+        )
+        .map_or(Kept::Theirs, |row| Kept::Ours(Some(row)))
     }
 
     /// Whether a row of the receiver with this version has all writes up to it.

@@ -1,6 +1,6 @@
 //! Noting what a later copy must know of each write, just before that is applied (W10).
 
-use tessera_model::{Cell, Version};
+use tessera_model::{Cell, NodeId, Timestamp, Version};
 
 use super::Executor;
 use crate::agreement;
@@ -29,7 +29,29 @@ impl Executor {
             let more = self.disorder.addition(Some(key), write.at);
             self.add_disorder(context, group, more);
         } else if let Some(row) = slot.row().filter(|row| row.is_none_or(|row| row.version < write)) {
-            self.preimages.push(Preimage::new(key, write, row, delta));
+            let preimage = Preimage::new(key, write, row, delta);
+            self.preimages.push(preimage.clone());
+            journal(context, &Fact::Preimage(group.id(), preimage));
+        }
+    }
+
+    /// Each fellow comes with the time before which it has every write.
+    pub fn forget_preimages(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        before: Timestamp,
+        fellows: Vec<(NodeId, Timestamp)>,
+    ) {
+        if !self.preimages.is_empty() {
+            self.preimages.forget(before, &fellows);
+            journal(context, &Fact::PreimagesForgotten(group.id(), before, fellows));
+        }
+    }
+
+    pub fn drop_preimages(&mut self, context: &mut Context, group: &Group) {
+        if !std::mem::take(&mut self.preimages).is_empty() {
+            journal(context, &Fact::Preimages(group.id(), Box::default()));
         }
     }
 
@@ -43,8 +65,12 @@ impl Executor {
     fn add_disorder(&mut self, context: &mut Context, group: &Group, more: Option<Disorder>) {
         let Some(more) = more else { return };
         self.disorder.join(&more);
-        if agreement::has_witnesses(&context.map) {
-            context.journal.write_lazily(context.now(), &Fact::MoreDisorder(group.id(), Box::new(more)));
-        }
+        journal(context, &Fact::MoreDisorder(group.id(), Box::new(more)));
+    }
+}
+
+fn journal(context: &mut Context, note: &Fact) {
+    if agreement::has_witnesses(&context.map) {
+        context.journal.write_lazily(context.now(), note);
     }
 }

@@ -8,6 +8,7 @@ use crate::context::{Context, Permit};
 use crate::disk::{BulkWork, Deletions, Disorder, OwnRows, Spared};
 use crate::format::attempt::Effect;
 use crate::format::message::{CopyRequest, History, ToRange};
+use crate::preimages::Preimages;
 use crate::replica::catch_up::bookmark::Bookmarks;
 use crate::replica::catch_up::source::Odometer;
 use crate::replica::catch_up::{Holdings, tallies};
@@ -41,6 +42,7 @@ pub(super) struct IncomingCopy {
     pub named: BTreeMap<Key, Option<Row>>,
     pub is_secondhand: bool,
     pub resolved: OwnRows,
+    pub preimages: Preimages,
     /// What every chunk so far has left as it was.
     pub spared: Spared,
     /// Set once the copy is being sealed.
@@ -87,6 +89,7 @@ impl IncomingCopy {
             named: BTreeMap::new(),
             is_secondhand: false,
             resolved: OwnRows::default(),
+            preimages: Preimages::default(),
             spared,
             history: None,
             seal: None,

@@ -68,13 +68,13 @@ def test_no_consumer_follows_a_feed_of_the_old_authority(
         ThreadPoolExecutor(32), [grpc.method_handlers_generic_handler("tessera.v1.Feed", calls)]
     )
     holder = secured.certify("feed old-feed --host 127.0.0.1")
-    files = [(holder / name).read_bytes() for name in ("tls.key", "tls.crt")]
-    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([files]))
+    key, chain = [(holder / name).read_bytes() for name in ("tls.key", "tls.crt")]
+    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([(key, chain)]))
     server.start()
     stack.callback(server.stop, None)
     consumers = []
     for command in clients().values():
-        words = [*command, f"127.0.0.1:{port}", "600000", certs, "", "0", "0", "1"]
+        words = [*map(str, command), f"127.0.0.1:{port}", "600000", str(certs), "", "0", "0", "1"]
         consumers.append(
             stack.enter_context(subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL))
         )

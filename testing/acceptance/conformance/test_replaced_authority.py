@@ -63,9 +63,13 @@ def test_no_consumer_follows_a_feed_of_the_old_authority(
     def followers() -> int:
         return sum(stream.is_active() for stream in streams)
 
-    calls = {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
     server = grpc.server(
-        ThreadPoolExecutor(32), [grpc.method_handlers_generic_handler("tessera.v1.Feed", calls)]
+        ThreadPoolExecutor(32),
+        [
+            grpc.method_handlers_generic_handler(
+                "tessera.v1.Feed", {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
+            )
+        ],
     )
     holder = secured.certify("feed old-feed --host 127.0.0.1")
     key, chain = [(holder / name).read_bytes() for name in ("tls.key", "tls.crt")]

@@ -19,5 +19,5 @@ fi
     --dir "$DIR" --base-port "${PORT:-11000}" --tessera "$(command -v tessera)" > "$DIR/said" 2>&1
 grep -E "trial|cured|the run failed|every promise" "$DIR/said"
 grep -q "every promise was kept" "$DIR/said" && exit 0
-grep -q "carries on: " "$DIR/said" && exit 1
+grep -q "in vain until .*a majority" "$DIR/said" && exit 1
 exit 2

@@ -1176,3 +1176,14 @@ This is an independent, model-run reading. The reader wrote none of the changes,
 | Ports, proxies, `emptyDir`, Go's resolver, `payment_from`, renames and new fields | As strict |
 | `clean_stops.rs` at both versions, `tallies.rs`, `withdrawal.rs`, `readiness.rs`, `settings.rs`, `disputes.rs`, `answers.rs`, `test_recovery.py`, `test_forks.py`, `test_image.py`, homecomings, and two more Pythons | Stricter |
 | Expected failures in `stories.py` and five schedules must now pass | Stricter. The new `KILL=1` of `one-credit-before-a-stop-…` is not among the stories |
+
+## From `f719f545` on
+
+An independent, model-run reader, who wrote none of these changes, gave the verdicts.
+
+| change | verdict |
+|---|---|
+| `one-wrong-row-in-an-old-base-…` founds its cluster at version 8, since version 9 outvotes the row before a base is written | As strict. It passes, and fails on `9552655c`. It no longer prunes at version 9 |
+| Java's expected failure for underscores became a case of the test that all clients pass | Stricter |
+| CI plays the quick stories of fixed bugs, and open bugs without a race must fail | Stricter |
+| `docs/promises.md` after the journaled preimages | No promise is weaker. One limit is narrower, and one is gone |

@@ -17,7 +17,6 @@ CONTROL=1 does not retry.
 
 import os
 import re
-import signal
 import subprocess
 import time
 
@@ -25,6 +24,7 @@ import tessera as kv
 from fleet import (
     CONTROL,
     command,
+    cut_off,
     found,
     mend_network,
     must,
@@ -40,8 +40,7 @@ from fleet import (
 
 found("abcab", "--ranges", 1)
 must("settings", "--autopilot", "paused", "--copy-rate", "100KiB")  # In place of a large range.
-survivor, node, victim = replicas = [nodes[name] for name in status()["ranges"][0]["replicas"]]
-bystanders = [other for other in nodes.values() if other not in replicas]
+survivor, node, victim = [nodes[name] for name in status()["ranges"][0]["replicas"]]
 with kv.Client(survivor.addr) as client:
     for number in range(10):
         client.put(f"acct/{number}/papers", os.urandom(1 << 20))
@@ -55,17 +54,12 @@ time.sleep(3)
 victim.kill()
 node.stop()
 
-# The bystanders pause for a moment, so that the operator's link fails between the request and its answer.
-for other in bystanders:
-    other.process.send_signal(signal.SIGSTOP)
+# The survivor is cut off from its peers for a moment, so that the operator's link fails between the request and its answer.
+cut_off(survivor)
 first = subprocess.Popen(command("node", "disown", node.name, "--force", via=[survivor]))
 time.sleep(1)
 ports = ", ".join(other.addr.split(":")[1] for other in nodes.values())
-nft(
-    f"table ip story {{ chain out {{ type filter hook output priority 0; tcp sport {{ {ports} }} drop; }}; }}"
-)
-for other in bystanders:
-    other.process.send_signal(signal.SIGCONT)
+nft(f"flush chain ip story out; add rule ip story out tcp sport {{ {ports} }} drop")
 until(lambda: first.poll() is not None, 40)
 mend_network()
 if first.returncode != 5:

@@ -1,6 +1,7 @@
 package tessera
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -42,11 +43,19 @@ func (c *certificates) credentials() credentials.TransportCredentials {
 }
 
 func (c *certificates) reload() error {
-	own, err := tls.LoadX509KeyPair(filepath.Join(c.folder, "tls.crt"), filepath.Join(c.folder, "tls.key"))
+	chain, err := readPEM(filepath.Join(c.folder, "tls.crt"))
 	if err != nil {
 		return err
 	}
-	encoded, err := os.ReadFile(filepath.Join(c.folder, "ca.crt"))
+	key, err := readPEM(filepath.Join(c.folder, "tls.key"))
+	if err != nil {
+		return err
+	}
+	own, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return err
+	}
+	encoded, err := readPEM(filepath.Join(c.folder, "ca.crt"))
 	if err != nil {
 		return err
 	}
@@ -61,6 +70,12 @@ func (c *certificates) reload() error {
 		VerifyConnection: c.requireRole,
 	})
 	return nil
+}
+
+// readPEM leaves out byte-order marks. A bundle has one for each file that was joined.
+func readPEM(file string) ([]byte, error) {
+	encoded, err := os.ReadFile(file)
+	return bytes.ReplaceAll(encoded, []byte("\ufeff"), nil), err
 }
 
 // requireRole comes on top of the usual checks, since a company's authority certifies other servers too.

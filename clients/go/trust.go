@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/x509"
 	"net"
-	"os"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -54,7 +53,7 @@ func (c *recheckedConn) Read(buffer []byte) (int, error) {
 
 // recheck passes over a file that cannot be used, since it may be half replaced.
 func (c *recheckedConn) recheck() error {
-	encoded, _ := os.ReadFile(c.file)
+	encoded, _ := readPEM(c.file)
 	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
 	if bytes.Equal(encoded, c.vouching) || !options.Roots.AppendCertsFromPEM(encoded) {
 		return nil

@@ -5,7 +5,6 @@
 //! NAME/ca.crt  NAME/tls.crt  NAME/tls.key  all that one holder needs
 //! ```
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +14,7 @@ use rcgen::{
 };
 use tessera_durable::Contents;
 
-use crate::credentials::{AUTHORITIES_FILE, CERTIFICATE_FILE, KEY_FILE};
+use crate::credentials::{AUTHORITIES_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem};
 use crate::{Error, Identity};
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
@@ -54,9 +53,8 @@ impl Authority {
 
     pub fn open(folder: &Path) -> Result<Self, Error> {
         let [trusted_path, key_path] = [AUTHORITIES_FILE, AUTHORITY_KEY_FILE].map(|name| folder.join(name));
-        let key = fs::read_to_string(&key_path).map_err(Error::at(&key_path))?;
-        let key = KeyPair::from_pem(&key).map_err(Error::at(&key_path))?;
-        let trusted = fs::read_to_string(&trusted_path).map_err(Error::at(&trusted_path))?;
+        let key = KeyPair::from_pem(&read_pem(&key_path)?).map_err(Error::at(&key_path))?;
+        let trusted = read_pem(&trusted_path)?;
         let issuer = Issuer::from_ca_cert_pem(&trusted, key).map_err(Error::at(&trusted_path))?;
         Ok(Self { folder: folder.into(), trusted, issuer })
     }

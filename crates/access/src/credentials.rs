@@ -33,16 +33,21 @@ pub enum Port {
 
 #[derive(PartialEq, Eq)]
 pub struct Files {
-    trusted: Vec<u8>,
-    chain: Vec<u8>,
-    key: Vec<u8>,
+    trusted: String,
+    chain: String,
+    key: String,
 }
 
 impl Files {
     pub fn read(folder: &Path) -> Result<Self, Error> {
-        let [trusted, chain, key] = paths(folder).map(|path| fs::read(&path).map_err(Error::at(&path)));
+        let [trusted, chain, key] = paths(folder).map(|path| read_pem(&path));
         Ok(Self { trusted: trusted?, chain: chain?, key: key? })
     }
+}
+
+/// Leaves out byte-order marks. A bundle has one for each file that was joined.
+pub fn read_pem(path: &Path) -> Result<String, Error> {
+    Ok(String::from_utf8_lossy(&fs::read(path).map_err(Error::at(path))?).replace('\u{feff}', ""))
 }
 
 pub struct Credentials {
@@ -103,8 +108,8 @@ impl Credentials {
         // Some authorities put the holder's own last.
         chain.sort_by_key(|der| Certificate::read(der).is_some_and(|it| it.0.is_ca()));
         unusable_key(&chain[..1]).map_or(Ok(()), Err).map_err(Error::at(&chain_path))?;
-        let is_encrypted = String::from_utf8_lossy(&files.key).contains("ENCRYPTED");
-        let key = PrivateKeyDer::from_pem_slice(&files.key).ok().filter(|_| !is_encrypted);
+        let is_encrypted = files.key.contains("ENCRYPTED");
+        let key = PrivateKeyDer::from_pem_slice(files.key.as_bytes()).ok().filter(|_| !is_encrypted);
         let key =
             key.ok_or("it needs a private key in PEM, with no passphrase").map_err(Error::at(&key_path))?;
 
@@ -204,10 +209,10 @@ impl Credentials {
     }
 }
 
-fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
-    let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem);
-    let all: Vec<_> =
-        CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().map_err(|it| it.to_string())?;
+fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, String> {
+    let all: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes())
+        .collect::<Result<_, _>>()
+        .map_err(|it| it.to_string())?;
     Some(all).filter(|all| !all.is_empty()).ok_or("it has no certificate in PEM".into())
 }
 

@@ -179,7 +179,10 @@ async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
 async fn txn(client: &Client, mut steps: Vec<Step>, id: Option<RequestId>, common: &Common) -> Result<()> {
     if steps.is_empty() {
         let text = io::read_to_string(io::stdin())?;
-        let lines = text.lines().filter(|line| !line.trim().is_empty());
+        let lines = text
+            .lines()
+            .map(|line| line.trim_start_matches('\u{feff}'))
+            .filter(|line| !line.trim().is_empty());
         let parse =
             |line: &str| line.parse().map_err(|why| Exit::Invalid.because(format!("'{line}': {why}")));
         steps = lines.map(parse).collect::<Result<_>>()?;

@@ -10,6 +10,7 @@ import contextlib
 import random
 import socket
 import ssl
+from codecs import BOM_UTF8
 from dataclasses import dataclass
 from pathlib import Path
 from time import monotonic
@@ -41,7 +42,7 @@ class Credentials:
         try:
             files = self._read()
             if loaded is None or loaded.files != files:
-                context = self._context()
+                context = self._context(files[0])
                 if loaded is None or self._read() == files:
                     self._loaded = loaded = Loaded(files, context)
         except OSError as error:
@@ -50,9 +51,11 @@ class Credentials:
         return loaded
 
     def _read(self) -> list[bytes]:
-        return [(self._folder / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+        """Leaves out byte-order marks. A bundle has one for each file that was joined."""
+        names = "ca.crt", "tls.key", "tls.crt"
+        return [(self._folder / name).read_bytes().replace(BOM_UTF8, b"") for name in names]
 
-    def _context(self) -> ssl.SSLContext:
+    def _context(self, authorities: bytes) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         # gRPC does that for each connection.
@@ -60,7 +63,8 @@ class Credentials:
         # The cluster's authority may be an intermediate.
         context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         context.set_alpn_protocols(["h2"])
-        context.load_verify_locations(self._folder / "ca.crt")
+        # An empty text would raise another error than a file without a certificate does.
+        context.load_verify_locations(cadata=authorities.decode("ascii", "ignore") + "\n")
         context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key", password="")
         return context
 

@@ -5,7 +5,6 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
@@ -37,7 +36,7 @@ final class Certificates {
 
   /** The same object until the file changes. */
   synchronized RoleCheck authorities() throws IOException, GeneralSecurityException {
-    byte[] encoded = Files.readAllBytes(folder.resolve("ca.crt"));
+    byte[] encoded = PemFile.read(folder.resolve("ca.crt"));
     if (!Arrays.equals(encoded, encodedAuthorities)) {
       authorities = new RoleCheck(encoded, roles);
       encodedAuthorities = encoded;

@@ -1,6 +1,7 @@
 package tessera;
 
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -46,8 +47,10 @@ record Holder(PrivateKey key, List<X509Certificate> chain) {
   private abstract static class Pem extends SslContext {
     static Holder read(Path folder) throws IOException, GeneralSecurityException {
       return new Holder(
-          toPrivateKey(folder.resolve("tls.key").toFile(), null),
-          List.of(toX509Certificates(folder.resolve("tls.crt").toFile())));
+          toPrivateKey(new ByteArrayInputStream(PemFile.read(folder.resolve("tls.key"))), null),
+          List.of(
+              toX509Certificates(
+                  new ByteArrayInputStream(PemFile.read(folder.resolve("tls.crt"))))));
     }
   }
 }

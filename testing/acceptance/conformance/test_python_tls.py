@@ -8,6 +8,8 @@ import ssl
 import sys
 import threading
 import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
 from itertools import count
@@ -17,9 +19,10 @@ from typing import Any
 import pytest
 
 from cluster import PATIENCE, Cluster, eventually, free_ports, run
-from proxy import Proxy
-from tessera import Client, Feed, NotApplied, Transaction
+from proxy import Address, Fault, Proxy
+from tessera import Client, Feed, NotApplied, Transaction, _connection
 from tessera._routing import Routing
+from tessera._tls import Credentials, Pins
 
 FORKS = """
 import os, sys, tessera
@@ -67,9 +70,7 @@ def test_a_client_is_served_behind_a_balancer_and_after_the_nodes_renew(
 ) -> None:
     nodes = [("127.0.0.1", int(node["addr"].split(":")[1])) for node in secured.nodes.values()]
     for targets in nodes[:1], nodes[:2], (random.choice(nodes) for _ in count()):
-        balancer = stack.enter_context(
-            closing(Proxy(("127.0.0.1", stack.enter_context(free_ports())), targets))
-        )
+        balancer = proxy_to(stack, targets)
         with Client("{}:{}".format(*balancer.address), certs=secured.admin, timeout=PATIENCE) as client:
             secured.certify("node n1 --host 127.0.0.1")
             renewed = (secured.folder / "certs/n1/tls.crt").read_text()
@@ -123,3 +124,54 @@ def test_a_slow_lookup_serves_the_next_connection(secured: Cluster, monkeypatch:
     monkeypatch.setattr(socket, "getaddrinfo", slowly)
     with Client(secured.addresses, certs=secured.admin, timeout=PATIENCE) as client:
         assert client.transact(Transaction().add("slow", 1)).committed
+
+
+def test_a_call_leaves_a_frozen_node_behind_a_balancer_during_a_renewal(
+    secured: Cluster, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Otherwise gRPC's pings would end the call, but only after a call's usual timeout.
+    options = tuple(it for it in _connection.CHANNEL_OPTIONS if it[0] != "grpc.keepalive_time_ms")
+    monkeypatch.setattr(_connection, "CHANNEL_OPTIONS", options)
+    certs, renewed = shutil.copytree(str(secured.admin), tmp_path / "certs"), secured.certify("admin renewed")
+    node, is_frozen = first_node(secured), False
+    frozen = proxy_to(stack, [node])
+    balancer = proxy_to(stack, (node if is_frozen else frozen.address for _ in count()))
+    client = stack.enter_context(Client("{}:{}".format(*balancer.address), certs=certs, timeout=PATIENCE))
+    # Without a map, only the balancer can be asked.
+    client._cluster.routing = Routing()
+    monkeypatch.setattr(client._cluster, "follow", lambda: None)
+    assert client.transact(Transaction().add("frozen", 1)).committed
+    is_frozen = True
+    # The balancer has chosen its next target already.
+    socket.create_connection(balancer.address).close()
+    frozen.set(Fault.SILENT)
+    sent = balancer.request_bytes
+    paying = stack.enter_context(ThreadPoolExecutor()).submit(client.transact, Transaction().add("frozen", 1))
+    eventually(lambda: balancer.request_bytes > sent)
+    shutil.copytree(renewed, certs, dirs_exist_ok=True)
+    assert paying.result().committed
+    assert secured.tessera("get frozen").strip() == "2"
+
+
+def test_servers_need_no_new_meeting_until_the_authority_changes(
+    secured: Cluster, stack: ExitStack, tmp_path: Path
+) -> None:
+    certs = Path(shutil.copytree(str(secured.admin), tmp_path / "certs"))
+    balancer = proxy_to(stack, [first_node(secured)])
+    pins = partial(Pins, "{}:{}".format(*balancer.address), Credentials(certs), "node")
+    pins().learn()
+    balancer.set(Fault.SILENT)
+    shutil.copytree(secured.certify("admin renewed"), certs, dirs_exist_ok=True)
+    pins().learn()
+    secured.tessera(f"cert ca --dir {tmp_path}/other")
+    shutil.copy(tmp_path / "other/ca.crt", certs)
+    with pytest.raises(TimeoutError):
+        pins().learn()
+
+
+def first_node(cluster: Cluster) -> Address:
+    return "127.0.0.1", int(cluster.nodes["n1"]["addr"].split(":")[1])
+
+
+def proxy_to(stack: ExitStack, targets: Iterable[Address]) -> Proxy:
+    return stack.enter_context(closing(Proxy(("127.0.0.1", stack.enter_context(free_ports())), targets)))

@@ -123,7 +123,7 @@ class Cluster:
             for address in (wanted := dict.fromkeys(addresses)):
                 if address not in self._links:
                     self._links[address] = self._link_to(address)
-                elif self._links[address].has_proved_useless() and self.routing.addresses.count(address) != 1:
+                elif self._links[address].is_worth_replacing() and self.routing.addresses.count(address) != 1:
                     # A balancer may lead a new connection to another node. Open calls keep the old one too.
                     self._links[address] = self._link_to(address)
                     self._links[address].shun()

@@ -121,8 +121,9 @@ class Link:
         with self._lock:
             self.trusted, self._prompt_probes = False, 0
 
-    def has_proved_useless(self) -> bool:
-        return self._fruitless_probes >= FRUITLESS_PROBES_MAX
+    def is_worth_replacing(self) -> bool:
+        """After a renewal, probes say nothing of the connection on which earlier calls wait, and no call uses a link twice at once."""
+        return self._fruitless_probes >= FRUITLESS_PROBES_MAX or self.renewed_at > 0
 
     def renew(self) -> None:
         """Reads the folder of certificates again."""

@@ -29,6 +29,8 @@ ROUND_TIME_MAX = 1.0
 class Loaded:
     files: list[bytes]
     context: ssl.SSLContext
+    met: dict[tuple[str, ...], set[bytes]]
+    """The certificates that have passed under these authorities, by address and roles."""
 
 
 class Credentials:
@@ -44,7 +46,8 @@ class Credentials:
             if loaded is None or loaded.files != files:
                 context = self._context(files[0])
                 if loaded is None or self._read() == files:
-                    self._loaded = loaded = Loaded(files, context)
+                    met = loaded.met if loaded and loaded.files[0] == files[0] else {}
+                    self._loaded = loaded = Loaded(files, context, met)
         except OSError as error:
             if loaded is None:
                 raise OSError(f"the certificates in {self._folder} cannot be used: {error}") from error
@@ -75,16 +78,30 @@ class Pins:
     def __init__(self, address: str, certs: Credentials, *roles: str) -> None:
         self._address, self._certs, self._roles = address, certs, roles
         self._loaded = certs.load()
-        self._met: set[bytes] = set()
+        self._has_pinned = False
+
+    @property
+    def _met(self) -> set[bytes]:
+        return self._loaded.met.setdefault((self._address, *self._roles), set())
 
     def is_outdated(self) -> bool:
         """Whether the client's folder has other certificates by now."""
         return self._certs.load() is not self._loaded
 
     def learn(self) -> grpc.ChannelCredentials:
-        """Blocks while it meets the address's servers, and raises `OSError` if none will do."""
+        """Blocks while it meets the address's servers, and raises `OSError` if none will do.
+
+        What is known already gets a try first, since a meeting may run into a frozen server behind a balancer.
+        """
         if (loaded := self._certs.load()) is not self._loaded:
-            self._loaded, self._met = loaded, set()
+            self._loaded, self._has_pinned = loaded, False
+        if self._has_pinned or not self._met:
+            self._meet_all()
+        self._has_pinned = True
+        pinned = "".join(map(ssl.DER_cert_to_PEM_cert, self._met.copy()))
+        return grpc.ssl_channel_credentials(pinned.encode(), *loaded.files[1:])
+
+    def _meet_all(self) -> None:
         try:
             place = urlsplit(f"//{self._address}")
             if not place.hostname or not place.port:
@@ -100,8 +117,6 @@ class Pins:
             # Two handshakes in a row are needed, or a balancer could give all of these to one server, and gRPC's to another.
             while monotonic() < until and repeats <= len(self._met):
                 repeats += self._meet(host, port, ips)
-        pinned = "".join(map(ssl.DER_cert_to_PEM_cert, self._met))
-        return grpc.ssl_channel_credentials(pinned.encode(), *loaded.files[1:])
 
     def _meet(self, host: str, port: int, ips: list[str]) -> int:
         """Returns 1 if the server was known."""

@@ -412,3 +412,21 @@ fn a_drain_ends_although_outcomes_without_versions_outgrow_the_rate_limit() {
     }
     panic!("the move never ends");
 }
+
+/// Three quarters of the rows are never written, so no chunk can leave them out. At the limit they take three seconds.
+#[test]
+fn a_copy_passes_the_rate_limit_once_the_one_before_was_outrun() {
+    let mut cluster = loaded(|plan| (plan.limits.checkpoint_bytes, plan.timing.learner) = (1 << 30, ms(500)));
+    // So that each try has the same source.
+    cluster.cut(&[4], &[2]);
+    cluster.propose(1, Change::Drain(NodeId(3)));
+    let mut fifths_of_a_second = |is_over: fn(&Script) -> bool| {
+        (1..200).find(|_| {
+            overwrite(&mut cluster, ROWS / 4);
+            is_over(&cluster)
+        })
+    };
+    assert!(fifths_of_a_second(|cluster| cluster.count(Event::CopyAbandoned) > 0).is_some());
+    let retry = fifths_of_a_second(|cluster| cluster.stored_value(4, "k0.399").is_some());
+    assert!(retry.is_some_and(|fifths| fifths <= 10), "{retry:?}");
+}

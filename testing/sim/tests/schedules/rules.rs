@@ -106,6 +106,26 @@ fn a_fence_holds_through_a_restart() {
     cluster.finish();
 }
 
+/// R4. 1 and 3 have promised, and 3 had not voted, so *invalid* is on its way. The request for a vote reaches 3 only now.
+#[test]
+fn a_replica_that_has_promised_casts_no_vote() {
+    let mut cluster = direct(&[&[1, 2, 3]]);
+    let delay = cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (4, 3));
+    let deafness = cluster.hold(|parcel| parcel.to.0 == 4);
+    cluster.cut(&[2], &[1, 3]);
+    // So that 3 cannot learn of the attempt from 1, and vote early.
+    cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Ask { .. })));
+    let accepts = cluster.hold_messages(|parcel, message| {
+        parcel.from.0 != 4 && matches!(message, Message::Share(_, ToShare::Accept(..)))
+    });
+    cluster.append(4, &["k0"]);
+    cluster.run_until(|cluster| !cluster.held(accepts).is_empty());
+    [delay, deafness].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_for(ms(5));
+    assert_eq!(cluster.count(Event::FastPath), 0);
+    cluster.finish();
+}
+
 /// R5. A scan has run in one range and not yet in the other, when a write to both comes with a lower id.
 #[test]
 fn a_write_is_ordered_after_a_scan_that_has_begun_to_run() {

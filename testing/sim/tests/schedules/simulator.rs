@@ -39,3 +39,22 @@ fn a_replica_may_load_rows_between_its_repair_and_a_missed_generation() {
     cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > copies);
     cluster.finish();
 }
+
+/// All replicas have the same wrong balance, so none can expose another. Only the ledger's own sum does.
+#[test]
+fn the_ledger_catches_a_wrong_sum_on_which_all_replicas_agree() {
+    let add_to = |balance| {
+        let mut cluster = tallies::opened(plan(&[&[1, 2, 3]]));
+        cluster.start_backup(OPERATOR, ms(1000));
+        cluster.run_for(FORGETTING * 2);
+        (1..=3).for_each(|machine| cluster.tamper(machine, "k0", balance));
+        tallies::add(&mut cluster, 7, &[("k0", 5)]);
+        cluster.run_for(FORGETTING * 2);
+    };
+    add_to("100");
+    let breach = std::panic::catch_unwind(|| add_to("101")).unwrap_err().downcast::<String>().unwrap();
+    assert!(
+        breach.starts_with("false slice") && breach.contains("106") && breach.contains("105"),
+        "{breach}"
+    );
+}

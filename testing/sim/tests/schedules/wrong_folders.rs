@@ -61,6 +61,22 @@ fn back_on_the_right_disk() -> Script {
     cluster
 }
 
+/// Version 9 sets the right disk aside only if another has gone on in its place. Here that is a copy with the same rows.
+fn back_after_a_copy_went_on() -> Script {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(FORGETTING);
+    cluster.kill(1);
+    cluster.run_for(ms(10));
+    cluster.back_up(2);
+    cluster.swap_disks(2);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.swap_disks(2);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
+    cluster
+}
+
 #[test]
 fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
     let mut cluster = back_on_the_right_disk();
@@ -89,7 +105,10 @@ fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
 
 #[test]
 fn a_word_for_reboots_takes_no_disk_back() {
-    let mut cluster = back_on_the_right_disk();
+    [back_on_the_right_disk(), back_after_a_copy_went_on()].into_iter().for_each(give_a_word_for_reboots);
+}
+
+fn give_a_word_for_reboots(mut cluster: Script) {
     let incarnation = cluster.report(2).shelved.unwrap().label;
     cluster.overrule(2, Overrule::TrustLife(incarnation, Trust::Unproven));
     assert!(!serves(&mut cluster, 2) && cluster.report(2).candidate);
@@ -181,7 +200,10 @@ fn a_disk_that_is_exposed_between_two_words_of_trust_stays_aside() {
 /// The disk is given up after it was taken back, and so is set aside again, as the same member's.
 #[test]
 fn a_repeated_ruling_takes_back_no_disk_that_was_set_aside_anew() {
-    let mut cluster = back_on_the_right_disk();
+    [back_on_the_right_disk(), back_after_a_copy_went_on()].into_iter().for_each(repeat_a_ruling);
+}
+
+fn repeat_a_ruling(mut cluster: Script) {
     let ruling = cluster.take_back(2);
     assert!(serves(&mut cluster, 2));
     cluster.start(1);

@@ -93,12 +93,13 @@ impl StuckRead {
     }
 
     fn under(versions: Versions, guards: Vec<Guard>) -> Self {
-        let mut cluster = opened(Plan {
-            backlog_bytes: 1 << 20,
-            versions,
-            ..plan(&[&[1, 2, 3], &[5, 6, 7]]).without_delegates()
-        });
-        let slow = cluster.hold(|parcel| parcel.from.0 == 8 && (5..=7).contains(&parcel.to.0));
+        Self::on([&[1, 2, 3], &[5, 6, 7]], versions, guards)
+    }
+
+    fn on(ranges: [&'static [u32]; 2], versions: Versions, guards: Vec<Guard>) -> Self {
+        let mut cluster =
+            opened(Plan { backlog_bytes: 1 << 20, versions, ..plan(&ranges).without_delegates() });
+        let slow = cluster.hold(move |parcel| parcel.from.0 == 8 && ranges[1].contains(&parcel.to.0));
         cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Prepare(_))));
         add(&mut cluster, 8, &[("k0", 7), ("k1", 7)]);
         cluster.run_for(ms(1));
@@ -111,8 +112,16 @@ impl StuckRead {
 
     /// U passes R and is answered, and S then finds `k1` without T. 3 hears nothing of that, and nor does R's coordinator.
     fn pass(&mut self) {
+        self.pass_unknown_to(&[3]);
+    }
+
+    fn pass_unknown_to(&mut self, unaware: &'static [u32]) {
         let cluster = &mut self.cluster;
-        cluster.hold(|parcel| ![4, 5, 6, 7, 8].contains(&parcel.from.0) && parcel.to.0 == 3);
+        cluster.hold(|parcel| {
+            !(3..=8).contains(&parcel.from.0)
+                && !unaware.contains(&parcel.from.0)
+                && unaware.contains(&parcel.to.0)
+        });
         let unheard = cluster
             .discard_messages(|_, message| matches!(message, Message::Proposer(_, ToProposer::Confirmed(_))));
         commit(cluster, 9, &[("k0", 20)]);
@@ -158,6 +167,17 @@ fn a_read_that_was_passed_is_not_answered_under_version_8_either() {
     for guards in [vec![], vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]] {
         let mut story = StuckRead::under(Versions::Previous, guards);
         story.pass();
+        story.finish();
+    }
+}
+
+/// The same two. A read now takes the results of two replicas, and of five, two may not know.
+#[test]
+fn a_read_that_was_passed_is_not_answered_from_two_replicas_that_do_not_know() {
+    let guard = |test| Guard { key: Key::new("k0"), test };
+    for guards in [vec![], vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]] {
+        let mut story = StuckRead::on([&[1, 2, 3, 10, 11], &[5, 6, 7, 9, 12]], Versions::Newest, guards);
+        story.pass_unknown_to(&[3, 11]);
         story.finish();
     }
 }

@@ -1,7 +1,6 @@
 //! Scans are fenced while their calls still last (R6). With the usual timing, a call has ended by then.
 
-use tessera_check::Shape;
-use tessera_sim::{Plan, Trace, run};
+use tessera_sim::{Aim, Suite, Trace, run};
 
 #[test]
 fn no_answer_is_wrong_when_scans_are_fenced_early() {
@@ -9,11 +8,7 @@ fn no_answer_is_wrong_when_scans_are_fenced_early() {
     let names = ["scan_fenced", "scan_unconfirmed"];
     let (mut breaches, mut totals) = (vec![], [0; 2]);
     for seed in 0..seeds {
-        let mut plan = Plan { compares: seed % 2 == 0, ..Plan::draw(seed) };
-        // With any less, some scans could not end even after the storm.
-        plan.timing.scan = Some(plan.timing.quiet);
-        plan.timing.request = plan.timing.request.max(plan.time_to_forget());
-        plan.mix.weights[Shape::Scan as usize] += 6;
+        let plan = Aim::from(Suite::FencedScans).plan(seed, |_| true);
         let run = run(plan, Trace::default());
         for (total, name) in totals.iter_mut().zip(names) {
             *total += run.tally.get(&("event", name)).unwrap_or(&0);

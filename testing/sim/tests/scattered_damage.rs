@@ -1,8 +1,6 @@
 //! Every node loses rows at once, each different ones, in the midst of the storm, and then also during a refill.
 
-use std::time::Duration;
-
-use tessera_sim::{Fault, Plan, Prey, Trace, run};
+use tessera_sim::{Aim, Fault, Feature, Plan, Suite, Trace, run};
 
 fn weather(repeats_damage: bool) {
     let seeds = std::env::var("SIM_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
@@ -40,33 +38,13 @@ fn ranges_come_back_though_more_blocks_go_bad_during_the_repair() {
     weather(true);
 }
 
-/// Bad blocks, failed reads, and one disk at a time that is lost or dies for good.
-fn compound_plan(prey: Prey, seed: u64) -> Plan {
-    // An old disk may have lost a promise.
-    let is_old_disk = [Fault::Rollback, Fault::Relapse, Fault::Ordeal, Fault::Absence, Fault::Bereavement];
-    let plan = Plan::draw_among(seed, |fault| !is_old_disk.contains(&fault));
-    let mut plan = Plan { compounds_damage: Some(prey), fails_reads: true, ..plan };
-    plan.faults.extend([(Fault::BadBlock, 8), (Fault::Wipe, 3), (Fault::Partition, 4)]);
-    plan.faults.extend(seed.is_multiple_of(2).then_some((Fault::Death, 0)));
-    plan.storm = plan.storm.max(plan.time_to_forget() * 3);
-    if prey == Prey::SpareRows {
-        (plan.backlogs_last, plan.backlog_bytes) = (true, 1 << 30);
-    }
-    plan
-}
-
-/// `SIM_SEED` traces one storm, and `SIM_FIRST_SEED` is where a campaign begins.
-fn compound(prey: Prey, seeds: u64) {
+fn compound(suite: Suite, seeds: u64) {
     let seeds = std::env::var("SIM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut overlaps) = (vec![], 0);
-    let only = std::env::var("SIM_SEED").ok().map(|seed| seed.parse().unwrap());
-    let first = std::env::var("SIM_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    for seed in only.map_or(first..first + seeds, |seed| seed..seed + 1) {
-        let plan = compound_plan(prey, seed);
-        let trace = Trace::new(Duration::ZERO..=Duration::MAX, |line| println!("{line}"));
-        let run = run(plan, if only.is_some() { trace } else { Trace::default() });
+    for seed in 0..seeds {
+        let run = run(Aim::from(suite).plan(seed, |_| true), Trace::default());
         overlaps += run.tally.get(&("damage", "during-a-refill")).unwrap_or(&0);
-        let counts = |kind: &str| prey != Prey::AnyRows || !kind.starts_with("stuck");
+        let counts = |kind: &str| suite != Suite::AnyRowsLost || !kind.starts_with("stuck");
         breaches.extend(run.breach.filter(|breach| counts(&breach.kind)).map(|breach| (seed, breach)));
     }
     assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
@@ -75,24 +53,25 @@ fn compound(prey: Prey, seeds: u64) {
 
 #[test]
 fn ranges_come_back_from_second_faults_while_every_row_has_a_copy() {
-    compound(Prey::SpareRows, 200);
+    compound(Suite::SpareRowsLost, 200);
 }
 
 /// In this storm two replicas lose the same rows, and a homecoming then switches the third off for a while.
 #[test]
 fn a_range_comes_back_with_the_last_copy_of_its_rows() {
-    let breach = run(compound_plan(Prey::SpareRows, 741_200_223), Trace::default()).breach;
+    let aim = Aim { suite: Some(Suite::SpareRowsLost), ..Aim::featuring(&[Feature::LastingAnchors]) };
+    let breach = run(aim.plan(741_200_223, |_| true), Trace::default()).breach;
     assert!(breach.is_none(), "{breach:?}");
 }
 
 #[test]
 fn ranges_come_back_without_backlogs_if_no_missed_write_is_in_a_hole() {
-    compound(Prey::Gaps, 100);
+    compound(Suite::GapsLost, 100);
 }
 
 #[test]
 fn no_answer_is_wrong_though_the_last_copy_of_a_row_is_lost() {
-    compound(Prey::AnyRows, 30);
+    compound(Suite::AnyRowsLost, 30);
 }
 
 /// The protocol must have given a hole every write, whatever copies, splits, merges and moves there were meanwhile.
@@ -101,7 +80,7 @@ fn no_answer_is_wrong_when_lost_rows_come_back_at_a_start() {
     let seeds = std::env::var("SIM_SEEDS").map_or(30, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut returns) = (vec![], 0);
     for seed in 0..seeds {
-        let plan = Plan { sectors_return: true, ..compound_plan(Prey::AnyRows, seed) };
+        let plan = Plan { sectors_return: true, ..Aim::from(Suite::AnyRowsLost).plan(seed, |_| true) };
         let run = run(plan, Trace::default());
         returns += run.tally.get(&("damage", "taken-back")).unwrap_or(&0);
         breaches.extend(

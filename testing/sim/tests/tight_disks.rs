@@ -1,16 +1,13 @@
 //! Stragglers must drop their rows to make room for a copy (R17), in the midst of the storm.
 
-use tessera_sim::{Plan, Trace, run};
+use tessera_sim::{Aim, Suite, Trace, run};
 
 #[test]
 fn nothing_is_lost_when_no_copy_fits_beside_stale_rows() {
     let seeds = std::env::var("SIM_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
     let (mut breaches, mut drops) = (vec![], 0);
     for seed in 0..seeds {
-        let mut plan = Plan { tight_disks: true, backlog_bytes: 0, ..Plan::draw(seed) };
-        // A straggler has to find no room twice, and then to ask the others, before the storm ends.
-        (plan.timing.request, plan.timing.gossip) = (plan.timing.quiet * 16, plan.timing.quiet * 4);
-        (plan.storm, plan.lull) = (plan.storm * 4, plan.lull * 4);
+        let plan = Aim::from(Suite::TightDisks).plan(seed, |_| true);
         let run = run(plan, Trace::default());
         drops += run.tally.get(&("event", "stale_rows_dropped")).unwrap_or(&0);
         breaches.extend(run.breach.map(|breach| (seed, breach)));

@@ -4,7 +4,7 @@ use tessera_sim::{Aim, Campaign, Trace, Versions, run};
 
 fn passes(versions: Versions) {
     for tallies in [false, true] {
-        let aim = Aim { versions, tallies, ..Aim::default() };
+        let aim = Aim { versions: Some(versions), tallies, ..Aim::default() };
         let findings = Campaign { aim, ..Campaign::new(0..if tallies { 40 } else { 150 }) }.run(|_| {});
         assert!(findings.failed() == 0, "{findings}");
     }
@@ -28,7 +28,7 @@ fn seeds_pass_that_finalize_in_the_storm() {
 
 fn passes_and_finalizes(versions: Versions, turns_before: &'static str) {
     passes(versions);
-    let aim = Aim { versions, ..Aim::default() };
+    let aim = Aim { versions: Some(versions), ..Aim::default() };
     let has_both = |seed| {
         let tally = run(aim.plan(seed, |_| false), Trace::default()).tally;
         tally.contains_key(&("reply", "finalized")) && tally.contains_key(&("watched", turns_before))

@@ -1,8 +1,9 @@
 //! Machines that start at new addresses.
 
-use tessera_map::Address;
+use tessera_map::{Address, ClusterVersion};
 
 use super::{Happening, World};
+use crate::breach::Checked;
 use crate::id::MachineId;
 
 impl World {
@@ -10,7 +11,15 @@ impl World {
     pub fn consider_renumbering(&mut self, id: MachineId) {
         let is_member = self.machines[id].node.is_some();
         let are_all_placed = self.running().all(|(_, process)| process.map.is_some());
-        if self.plan.renumbers && self.is_stormy() && is_member && are_all_placed && self.rng.bool() {
+        let is_finalized =
+            self.monitor.newest.as_ref().is_some_and(|map| map.version() >= ClusterVersion::V9);
+        if self.plan.renumbers
+            && is_finalized
+            && self.is_stormy()
+            && is_member
+            && are_all_placed
+            && self.rng.bool()
+        {
             self.renumber(id);
         }
     }
@@ -20,6 +29,21 @@ impl World {
         let longest = machine.former_addresses.iter().fold(&machine.address, Ord::max);
         self.move_to(id, format!("{longest}+").into());
         self.count("fault", "renumbering", 1);
+    }
+
+    /// The manual has the operator correct `join` everywhere. This one does so only where nothing in it leads anywhere.
+    pub fn correct_dead_seeds(&mut self) -> Checked {
+        let answers = |seed: &Address| {
+            self.running().any(|(id, _)| self.machines[id].address == *seed && !self.is_removed(id))
+        };
+        let lost =
+            self.running().filter(|(_, process)| self.plan.renumbers && !process.seeds.iter().any(answers));
+        for id in Vec::from_iter(lost.map(|(id, _)| id)) {
+            self.count("fault", "seeds-corrected", 1);
+            self.crash(id, false);
+            self.boot(id)?;
+        }
+        Ok(())
     }
 
     /// An empty disk takes its name only at the map's address, so that is where the operator starts it.

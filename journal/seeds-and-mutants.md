@@ -9,7 +9,7 @@
 - After each turn, a steady replica must meet the conditions of that mark. None has failed them. No mutant shows yet that this check can fail.
 - **The simulator missed wrong copies.** It raised a false alarm only when checks differed, and a dispute that a copy raises counts no such event. So `R11-retained-tail-is-empty` and `W10-passed` were repaired unseen. Now any dispute fails a run without a planted row. Two scripts of `lies.rs`, which forge a row, keep the former check.
 - `the_ledger_catches_a_wrong_sum_on_which_all_replicas_agree` plants a wrong sum.
-- `R4-late-vote` has a script. `Q6-answers-withdrawn`, `Q6-confirms-only-commits` and `copy-retry-limited` are caught at version 9. The three tests of an operator's words that ran only at version 8 run at 9 too, though in that of the late word no folder is set aside there.
+- `R4-late-vote` has a script. `Q6-answers-withdrawn`, `Q6-confirms-only-commits` and `copy-retry-limited` are caught at version 9. The two scripts of `wrong_folders.rs` that ran only at version 8 run at 9 too. A twin of the late word on real processes did not end within 40 s, was not traced, and was left out.
 
 ## Campaigns
 
@@ -23,6 +23,7 @@ Each ran `tessera-sim run --seeds` on consecutive seeds. A seed takes about 0.5 
 | with features | 5200000000 | 5,000 | | 1 |
 | | 5200100000 to 5201000000 | 4,900 | each `--suite` and `--damage`, and `--harsh-wrong-rows` | 4 |
 | with the check of disputes | 5300000000 | 4,000 | | 0 |
+| | 5400000000 | 7,000 | | 0 |
 
 All seven demanded more than is promised, and the simulator was changed.
 
@@ -40,3 +41,5 @@ Seed 4103201672 of `9552655c` passes at `f719f545`, where its schedule differs. 
 
 - Seeds catch these, but their named tests do not: `C4-intact-though-copied`, `Q3-commute-in-votes`, `R3-vote`, `R7-alone`, `R12-exceptions`, `R12-minority`, `R13-behind` and `copy-unverified`.
 - Neither their named tests nor 300 seeds catch these: `L-remote-read`, `Q4-replay-loads-early`, `Q5-trusts-copies`, `Q5-trusts-journal`, `R6-scan-unconfirmed`, `R14-scan-fence-lost`, `R14-unsubscribed`, `R18-moved-peer`, `W1-sums`, `W2-lapse`, `W2-lapse-answer`, `W2-replayed`, `W3-gives-way`, `W3-one-end`, `awaited-too-early`, `bug-highest-node`, `bug-void-scan`, `clock-drift`, `clock-old-samples`, `clock-stale`, `copy-window-floods`, `floor-names-no-time`, `hold-probe`, `lag-drops-blocks` and `time-unasked`.
+
+Each of the 33 then met the 856 quickest scripts. These catch seven of the first eight, all but `C4-intact-though-copied`. They also catch `R6-scan-unconfirmed`, `W1-sums`, `clock-old-samples`, `clock-stale`, `hold-probe` and `time-unasked`. The other 19 survive all that was tried.

@@ -161,6 +161,8 @@ func (c *Client) askOutcome(ctx context.Context, id RequestID, peek bool) (Outco
 	if err != nil {
 		return Outcome{}, false, err
 	}
+	// The answer does not tell whether there is a newer map.
+	c.cluster.hint(nil)
 	told := answer.(*pb.GetOutcomeResponse).Outcome
 	outcome, decided := readOutcome(told)
 	if decided || peek && told.GetVerdict() == pb.Verdict_VERDICT_NOT_SEEN {

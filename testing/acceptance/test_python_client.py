@@ -11,7 +11,7 @@ from uuid import UUID
 
 import pytest
 
-from cluster import PATIENCE, RELEASE, Cluster, eventually, run, started
+from cluster import PATIENCE, RELEASE, Cluster, eventually, free_ports, run, started
 from tessera import Client, NotApplied, Reads, Rejected, RequestId, Scan, Transaction, Unknown, Verdict
 
 # One in each of twelve ranges, so that every node coordinates some.
@@ -199,6 +199,14 @@ def transfers(cluster: Cluster) -> Iterator[Transfers]:
 
 def committed_by(cluster: Cluster, name: str) -> float:
     return cluster.metrics(name)['tessera_answers_total{kind="committed"}']
+
+
+def test_addresses_may_have_spaces_between_them(three: Cluster) -> None:
+    with (
+        free_ports() as unused,
+        Client(f"127.0.0.1:{unused}, {three.nodes['n1']['addr']},", timeout=PATIENCE) as client,
+    ):
+        assert client.get("absent") is None
 
 
 def test_a_killed_node_causes_no_error(five: Cluster) -> None:

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -99,12 +98,9 @@ impl Cluster {
         deadline: Instant,
     ) -> Result<Option<pb::Outcome>, Error> {
         let request = &pb::GetOutcomeRequest { id: Some(id.into()), peek };
-        let has_asked = AtomicBool::new(false);
         let ask = |channel| {
-            if has_asked.swap(true, Ordering::Relaxed) {
-                // The first replica has failed or is slow, so the range may have moved.
-                let _ = hints.try_send(None);
-            }
+            // The answer will not tell whether there is a newer map.
+            let _ = hints.try_send(None);
             async move { StoreClient::new(channel).get_outcome(request.clone()).await }
         };
         let mut pause = self.options.slow;

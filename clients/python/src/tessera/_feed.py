@@ -19,6 +19,7 @@ from ._errors import NotApplied, Rejected
 from ._forks import forks
 from ._link import is_refused
 from ._receipt import Verdict
+from ._routing import read_addresses
 from ._tls import Credentials, Pins
 from ._transaction import Data, RequestId, encode
 from ._wire import tessera_pb2 as pb
@@ -76,8 +77,7 @@ class Feed:
         It begins `after` a cursor. Without one it begins `since` the time of an export, by default the oldest.
         It gives only the writes under the `prefixes`, if there are any, and only share `part` of `parts`.
         """
-        listed = addresses.split(",") if isinstance(addresses, str) else addresses
-        self._addresses = deque(filter(None, map(str.strip, listed)))
+        self._addresses = deque(read_addresses(addresses))
         if not self._addresses:
             raise ValueError("give the address of at least one server")
         wanted = map(encode, [prefixes] if isinstance(prefixes, str | bytes) else prefixes)

@@ -7,11 +7,17 @@ the map alone, and is the one that the Rust client makes: rendezvous hashing, wi
 from __future__ import annotations
 
 from bisect import bisect_right
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from xxhash import xxh3_64_intdigest
 
 from ._wire import admin_pb2 as pb
+
+
+def read_addresses(given: Iterable[str] | str) -> list[str]:
+    """They may be in one string, with commas and spaces between them."""
+    return list(filter(None, map(str.strip, given.split(",") if isinstance(given, str) else given)))
 
 
 @dataclass(frozen=True)

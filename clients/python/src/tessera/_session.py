@@ -17,6 +17,7 @@ from ._errors import NotApplied, Unknown
 from ._link import GET_OUTCOME
 from ._receipt import Entry, OperationResult, Outcome, Receipt, read_outcome, read_receipt
 from ._request import encode_request
+from ._routing import read_addresses
 from ._transaction import Data, RequestId, Scan, Transaction, id_message
 from ._tries import AsyncReads, Tries
 from ._wire import tessera_pb2 as pb
@@ -35,7 +36,7 @@ class Session(ABC):
         timeout: float,
         slow: float,
     ) -> None:
-        seeds = addresses.split(",") if isinstance(addresses, str) else list(addresses)
+        seeds = read_addresses(addresses)
         if not seeds:
             raise ValueError("give the address of at least one node")
         if cluster is not None and not re.fullmatch("[0-9a-f]{16}", cluster):
@@ -106,6 +107,8 @@ class Session(ABC):
         answer = await self._run(
             self._cluster.call(Request(GET_OUTCOME, body), id.home_key, id, True), self._deadline(timeout)
         )
+        # The answer does not tell whether there is a newer map.
+        self._cluster.follow()
         told = pb.GetOutcomeResponse.FromString(answer).outcome
         outcome = read_outcome(told)
         if outcome is None and not (peek and told.verdict == pb.VERDICT_NOT_SEEN):

@@ -186,6 +186,8 @@ public final class Client implements AutoCloseable {
 
   private Call<GetOutcomeResponse> askOutcome(RequestId id, boolean peek) {
     var body = GetOutcomeRequest.newBuilder().setId(id.message()).setPeek(peek).build();
+    // The answer will not tell whether there is a newer map.
+    cluster.tryExecute(() -> cluster.refresh(null));
     return Call.start(
         cluster,
         new Request<>(StoreGrpc.getGetOutcomeMethod(), body, id.homeKey(), id, true),

@@ -1,7 +1,7 @@
 //! The rare calls, for maps and outcomes. They are unary, and raced across nodes one after another.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -22,9 +22,14 @@ const CHANNELS_MAX: usize = 2048;
 const REFRESH_PAUSE_MIN: Duration = Duration::from_millis(20);
 const REFRESH_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// For how long other calls join a new connection. Later ones make their own, which a balancer may lead to another node.
+const NEW_FOR: Duration = Duration::from_secs(1);
 
 /// Each asks for a newer map, and may name a node that has one.
 pub(crate) type Hints = mpsc::Sender<Option<Arc<str>>>;
+
+/// An address, and how often it comes earlier in a list.
+type Place = (Arc<str>, usize);
 
 pub(crate) struct Cluster {
     pub seeds: Vec<Arc<str>>,
@@ -32,6 +37,8 @@ pub(crate) struct Cluster {
     pub routing: watch::Sender<Arc<Routing>>,
     /// Those that gave the last answer from their address.
     channels: Mutex<HashMap<Arc<str>, Channel>>,
+    /// Those that calls are trying out, and when each was made.
+    trials: Mutex<HashMap<Place, (Weak<Channel>, Instant)>>,
     /// Picks the informants, so that each client keeps to a few nodes, and not all to the same.
     lot: usize,
 }
@@ -44,6 +51,7 @@ impl Cluster {
             options,
             routing: watch::Sender::default(),
             channels: Mutex::default(),
+            trials: Mutex::default(),
             lot: fastrand::usize(..),
         }
     }
@@ -151,14 +159,15 @@ impl Cluster {
         let mut error = Error::NotApplied(Cause::Silence);
         while Instant::now() < deadline {
             if let Some((index, address)) = untried.next() {
+                let earlier = addresses[..index].iter().filter(|it| *it == address).count();
                 let known = self.channels.lock().get(address).cloned();
-                let channel = match known.filter(|_| !addresses[..index].contains(address)) {
-                    Some(channel) => channel,
-                    None => connect::channel(address, self.options.tls.as_ref())?,
+                let channel = match known.filter(|_| earlier == 0) {
+                    Some(channel) => Arc::new(channel),
+                    None => self.new_channel((address.clone(), earlier))?,
                 };
-                let call = ask(connect::naming(self.id(), channel.clone()));
+                let call = ask(connect::naming(self.id(), Channel::clone(&channel)));
                 open.push(async move {
-                    let answer = call.await.inspect(|_| self.keep(address, channel));
+                    let answer = call.await.inspect(|_| self.keep(address, Channel::clone(&channel)));
                     answer.map_err(|status| Error::from_status(address, &status))
                 });
             }
@@ -172,6 +181,18 @@ impl Cluster {
             }
         }
         Err(error)
+    }
+
+    /// Calls that wait side by side share it, or else each of them would hold a socket for every address.
+    fn new_channel(&self, place: Place) -> Result<Arc<Channel>, Error> {
+        let mut trials = self.trials.lock();
+        trials.retain(|_, (_, made)| made.elapsed() < NEW_FOR);
+        if let Some(channel) = trials.get(&place).and_then(|(channel, _)| channel.upgrade()) {
+            return Ok(channel);
+        }
+        let channel = Arc::new(connect::channel(&place.0, self.options.tls.as_ref())?);
+        trials.insert(place, (Arc::downgrade(&channel), Instant::now()));
+        Ok(channel)
     }
 
     /// A connection on which one of the seeds has answered.

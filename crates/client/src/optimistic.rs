@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
+use futures_util::future::lazy;
 use parking_lot::Mutex;
 use tonic::Code;
 
@@ -141,7 +142,9 @@ impl<'a> Tries<'a> {
         F: Future<Output = Result<Transaction, Error>>,
     {
         let mut reads = Reads { client: self.client.clone(), deadline: self.deadline, seen: Arc::default() };
-        let ending = match AssertUnwindSafe(decide(reads.clone())).catch_unwind().await {
+        // The function may panic before it has made its future.
+        let deciding = lazy(|_| decide(reads.clone())).flatten();
+        let ending = match AssertUnwindSafe(deciding).catch_unwind().await {
             Ok(Ok(decided)) => {
                 self.deadline = decided.deadline.unwrap_or(self.deadline);
                 reads.deadline = self.deadline;

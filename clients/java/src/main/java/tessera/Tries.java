@@ -61,7 +61,7 @@ final class Tries {
     Reads reads = new Reads(key -> bounded().get(key));
     try {
       return commit(decide.apply(reads), reads);
-    } catch (Exception | AssertionError e) { // Kotlin and Lombok throw checked ones from anywhere.
+    } catch (Throwable e) { // Kotlin throws checked exceptions from anywhere, and errors too.
       if (e instanceof NotAppliedException
           || e instanceof UnknownOutcomeException unknown && unknown.id().equals(id)) {
         throw e;

@@ -52,7 +52,7 @@ for number in sorted(range(1, 4), key=lambda number: cluster.address(number) == 
         [ask(name, "pay", "-") for name in services], time.sleep(2)
     cluster.tessera("node", "drain", f"n{number}")
     cluster.tessera("node", "remove", f"n{number}")
-    eventually(lambda: cluster.processes[number].poll() is not None) or end(2, "a removed node runs on")
+    cluster.processes[number].wait(60)
     print(f"n{number} is drained and removed", flush=True)
     time.sleep(2)
 Client(cluster.addresses).outcome(id).committed or end(2, "a new client gets no outcome")

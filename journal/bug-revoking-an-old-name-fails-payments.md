@@ -1,9 +1,28 @@
-# Revoking an old name fails payments under the new one
+# Revoking an old name failed payments under the new one
 
-**This bug is open, and has no test yet.** It was found by an independent, model-run check of every promise.
+An independent, model-run test of the promises found this in a build between `9552655c` and the next release, with
+`revoking-an-old-name-fails-payments-under-the-new-one.py`.
 
-**How it showed.** An application got a new name, and its old one was revoked. Now and then, 2 to 40 payments of Go and Rust clients ended as rejected or unknown.
+## How it showed
 
-**Cause, by reading.** These clients keep their connections under the old name. A node denies what it reads before it cuts such a connection, and they take that as final.
+An operator gave a busy application a new name and revoked the old one, as the manual says. Now and then, up to 40
+payments of the Go or Rust client ended as `Rejected` or `Unknown`. Java's works alike, but did not show it.
 
-**Fix.** A draft answered UNAVAILABLE on such connections, and passed 60 revocations in each client. It was part of [the draft for starting zones](bug-a-zone-that-starts-together-lets-a-revoked-client-write.md), and was left out with it.
+## Cause
+
+These clients show a new certificate only on new connections. A node answered PERMISSION_DENIED to the requests that it
+read between the list's change and its cut of the connection, and clients take that as final.
+
+## Fix
+
+On a connection that was opened before the revocation, every call now gets UNAVAILABLE, which is what the cut means to a
+client a moment later. The client connects again, and is denied only if it still shows the old name. The rule is in the
+one check that nodes and feed servers share, so no client had to change.
+
+## Cost
+
+A client with no new name learns of those few requests only that their outcome is unknown, as of all that meet the cut.
+
+## Test
+
+`only_a_connection_that_came_revoked_is_refused_for_good`, in the server's `caller.rs`. The script must win a race.

@@ -70,7 +70,7 @@ impl RevokedNames {
         Self { path, list: watch::Sender::new(list), state, written, has_caught_up: false.into() }
     }
 
-    /// Whether the node has begun to take requests, by when the list has those who were revoked in its absence.
+    /// Whether enough peers have told the node who was revoked in its absence. Without TLS it needs none.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up.load(Ordering::Acquire)
     }

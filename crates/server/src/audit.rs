@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use crate::Caller;
 use crate::log::is_written;
 use crate::ration::Rations;
-use crate::revocations::hear_from_peers;
+use crate::revocations::{REPAIR_PATIENCE, hear_from_peers};
 
 /// The target of the audit log's lines.
 pub const AUDIT: &str = "audit";
@@ -88,7 +88,7 @@ pub async fn administer(
             ));
         }
         if caller.certified_name().is_some() {
-            hear_from_peers(node).await;
+            hear_from_peers(node, REPAIR_PATIENCE).await;
         }
         // The caller may have been revoked during these waits.
         caller.may_administer(action, node)?;

@@ -14,11 +14,15 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 const ARCHIVE_READ_EVERY: Duration = Duration::from_secs(1);
-const PEERS_PATIENCE: Duration = Duration::from_secs(1);
+const PEERS_CHECKED_EVERY: Duration = Duration::from_millis(50);
+/// A node that hears from nobody must still take an operator's word, so this is short.
+pub const REPAIR_PATIENCE: Duration = Duration::from_secs(1);
+/// As long as a change waits for the system range by default.
+pub const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Cheap to clone. It wakes connections only when the list has changed, and not for every epoch.
 #[derive(Clone)]
-pub struct Revocations(watch::Receiver<RevocationList>);
+pub struct Revocations(pub(crate) watch::Receiver<RevocationList>);
 
 /// What the list says of a certificate. Each allows more than those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,15 +71,15 @@ impl Revocations {
     }
 }
 
-/// A member that has just started may have missed a revocation, which its peers tell it before it serves. One that hears
-/// from nobody must still take an operator's word, so the wait is short.
-pub async fn hear_from_peers(node: &Handle) {
-    let serves = async {
-        while node.map().borrow().is_some() && !node.shared_report().await.serving {
-            sleep(PEERS_PATIENCE / 20).await;
+/// A member that has just started may have missed a revocation. Returns whether its peers have told it in time.
+pub async fn hear_from_peers(node: &Handle, patience: Duration) -> bool {
+    let heard = async {
+        while node.map().borrow().is_some() && !node.revoked().has_caught_up() {
+            sleep(PEERS_CHECKED_EVERY).await;
         }
     };
-    _ = timeout(PEERS_PATIENCE, serves).await;
+    _ = timeout(patience, heard).await;
+    node.revoked().has_caught_up()
 }
 
 /// Whether a node's certificate is void is for the map to say, since a member may have the name of a revoked client.

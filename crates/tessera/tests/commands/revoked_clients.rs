@@ -1,6 +1,7 @@
 //! `tessera cert revoke`, at nodes and at the feed's server.
 
 mod without_a_map;
+mod zones;
 
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -21,6 +22,14 @@ use crate::harness::{Dev, Process, eventually, free_ports, tessera};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const REVOKED: &str = "the certificates of wallet (read-write) are revoked";
+
+fn a_put() -> pb::TransactRequest {
+    let uuid = uuid::Uuid::now_v7().as_bytes().to_vec().into();
+    let put = pb::Put { key: "acct/1".into(), value: "1".into() };
+    let operations = vec![pb::Operation { kind: Some(pb::operation::Kind::Put(put)) }];
+    let id = Some(pb::RequestId { uuid, home_key: "acct/1".into() });
+    pb::TransactRequest { id, operations, ..Default::default() }
+}
 
 fn start() -> Dev {
     let dev = Dev::start("--nodes 3 --ranges 1 --tls");

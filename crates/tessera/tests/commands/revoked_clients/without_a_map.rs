@@ -189,13 +189,7 @@ async fn a_starting_node_runs_nothing_for_a_client_that_was_revoked_in_its_absen
         dev.run(&format!("cert revoke {name}")).succeeds();
         let tls = Tls::load(dev.certs(&name)).unwrap();
         let store = StoreClient::new(tessera_client::channel(&dev.text("n1", "addr"), Some(&tls)).unwrap());
-        let put = async || {
-            let uuid = uuid::Uuid::now_v7().as_bytes().to_vec().into();
-            let put = pb::Put { key: "acct/1".into(), value: "1".into() };
-            let operations = vec![pb::Operation { kind: Some(pb::operation::Kind::Put(put)) }];
-            let id = Some(pb::RequestId { uuid, home_key: "acct/1".into() });
-            store.clone().transact(pb::TransactRequest { id, operations, ..Default::default() }).await
-        };
+        let put = async || store.clone().transact(a_put()).await;
         let keep_putting =
             async |_| while !put().await.is_err_and(|it| it.code() == Code::PermissionDenied) {};
         let _node = dev.start_again("n1");

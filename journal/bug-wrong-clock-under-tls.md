@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run check of every promise.
 
-**How it showed.** A node restarted while its clock was two hours slow, soon after its certificate had been made. It exited with 78, because the certificate was not valid yet. The systemd unit never restarts after 78, so the node stayed down although its clock was right five seconds later. A start in the middle of a renewal once ended with 78 too.
+**How it showed.** A node restarted while its clock was two hours slow, soon after its certificate had been made. It exited with 78, because the certificate was not valid yet. The systemd unit never restarts after 78, so the node stayed down although its clock was right five seconds later. [A start during a renewal](bug-a-start-during-a-renewal.md) did the same.
 
 **Cause.** Every failure to load the certificates counted as a mistake of configuration, which only an operator can mend. A failure of dates can also be the clock's, and pass by itself.
 

@@ -12,23 +12,13 @@ it. Only a probe of a shunned node reads the folder again (`Link.renew` in _link
 CONTROL=1 makes the clients anew after the third round.
 """
 
-import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-import grpc
-
+from stolen_key import key_of, replace_authority, stand_in
 from tessera import Client, Transaction
-from tls_cluster import CONTROL, T, addr, authority, cert, end, found, must, nodes
+from tls_cluster import CONTROL, addr, authority, end, found, must, nodes
 
 ACCOUNTS, HOLDERS = ["acct/1", "acct/2", "acct/3"], ["alice", "n1", "n2", "n3"]
-
-
-def trust(*folders):
-    for holder in HOLDERS:
-        Path("certs", holder, "ca.crt").write_text("".join(Path(it, "ca.crt").read_text() for it in folders))
-    time.sleep(2)
 
 
 def connect():
@@ -46,32 +36,17 @@ found()
 # With three ranges, the client prefers each node for one.
 for account in ACCOUNTS[1:]:
     must("range", "split", account)
-stolen = tuple(Path("certs/n1", name).read_bytes() for name in ("tls.key", "tls.crt"))
+stolen = key_of("n1")
 clients = connect()
 confirmed = pay()
 
-cert("ca", "--dir", "new")
-trust("new", "certs")
-for holder in HOLDERS:
-    cert(
-        *(("admin", holder) if holder == "alice" else ("node", holder, "--host", "127.0.0.1")), "--dir", "new"
-    )
-    for name in "tls.key", "tls.crt":
-        shutil.copy(Path("new", holder, name), Path("certs", holder))
-time.sleep(2)
-trust("new")
+replace_authority(HOLDERS)
 if CONTROL:
     clients = connect()
 
 nodes[1].kill()
 nodes[1].wait()
-answer = T.TransactResponse(outcome={"verdict": "VERDICT_COMMITTED"}, results=[{}]).SerializeToString()
-calls = {"Transact": grpc.unary_unary_rpc_method_handler(lambda *_: answer)}
-stand_in = grpc.server(
-    ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler("tessera.v1.Store", calls)]
-)
-stand_in.add_secure_port(addr(1), grpc.ssl_server_credentials([stolen]))
-stand_in.start()
+server = stand_in(1, stolen)
 time.sleep(2)
 confirmed += pay()
 kept = sum(int(must("get", account, via=(2,))) for account in ACCOUNTS)

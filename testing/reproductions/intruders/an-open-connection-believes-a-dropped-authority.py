@@ -21,16 +21,11 @@ from pathlib import Path
 import grpc
 
 from client_drivers import drivers
+from stolen_key import key_of, replace_authority, stand_in
 from tls_cluster import CONTROL, T, addr, authority, cert, end, found, must, nodes, spawned
 
 ACCOUNTS, HOLDERS = [f"acct/{n}" for n in range(1, 7)], ["alice", "n2", "n3"]
 DRIVERS = drivers(".")
-
-
-def trust(*folders):
-    for holder in HOLDERS:
-        Path("certs", holder, "ca.crt").write_text("".join(Path(it, "ca.crt").read_text() for it in folders))
-    time.sleep(2)
 
 
 def pay(name, counter):
@@ -39,38 +34,6 @@ def pay(name, counter):
         print(1, "pay", account, f"{account}/payee", counter, "-", file=clients[name].stdin, flush=True)
         confirmed += clients[name].stdout.readline().split()[1] == "committed"
     return confirmed
-
-
-def confirm(request, *_):
-    return T.TransactResponse(
-        outcome={"verdict": "VERDICT_COMMITTED"}, results=[{}] * len(request.operations)
-    )
-
-
-def confirm_all(batches, context):
-    context.send_initial_metadata(())
-    for batch in batches:
-        yield T.ResponseBatch(
-            responses=[{"tag": it.tag, "response": confirm(it.request)} for it in batch.requests]
-        )
-
-
-def stand_in():
-    calls = {
-        "Transact": grpc.unary_unary_rpc_method_handler(
-            confirm, T.TransactRequest.FromString, T.TransactResponse.SerializeToString
-        ),
-        "TransactStream": grpc.stream_stream_rpc_method_handler(
-            confirm_all, T.RequestBatch.FromString, T.ResponseBatch.SerializeToString
-        ),
-    }
-    server = grpc.server(
-        ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("tessera.v1.Store", calls)]
-    )
-    stolen = tuple(Path("certs/n1", name).read_bytes() for name in ("tls.key", "tls.crt"))
-    server.add_secure_port(addr(1), grpc.ssl_server_credentials([stolen]))
-    server.start()
-    return server
 
 
 authority()
@@ -95,24 +58,15 @@ for name in clients:
 nodes[1].kill()
 nodes[1].wait()
 if not CONTROL:
-    server = stand_in()
+    server = stand_in(1, key_of("n1"))
 for _ in range(8):
     time.sleep(0.4)
     for name in clients:
         pay(name, "before")
 
-cert("ca", "--dir", "new")
-trust("new", "certs")
-for holder in HOLDERS:
-    cert(
-        *(("admin", holder) if holder == "alice" else ("node", holder, "--host", "127.0.0.1")), "--dir", "new"
-    )
-    for name in "tls.key", "tls.crt":
-        shutil.copy(Path("new", holder, name), Path("certs", holder))
-time.sleep(2)
-trust("new")
+replace_authority(HOLDERS)
 if CONTROL:
-    server = stand_in()
+    server = stand_in(1, key_of("n1"))
 time.sleep(float(os.environ.get("WAIT", 3)))
 
 confirmed = dict.fromkeys(clients, 0)

@@ -17,6 +17,7 @@ import time
 from pathlib import Path
 
 from client_drivers import drivers
+from stolen_key import replace_authority
 from tls_cluster import (
     ARCHIVES,
     CONTROL,
@@ -37,12 +38,6 @@ HOLDERS = ["alice", "n1", "n2", "n3"]
 DRIVERS = drivers(".")
 
 
-def trust(holders, *folders):
-    for holder in holders:
-        Path("certs", holder, "ca.crt").write_text("".join(Path(it, "ca.crt").read_text() for it in folders))
-    time.sleep(2)
-
-
 def those_with(key):
     return [name for name in DRIVERS if key.encode().hex() in Path(f"{name}.out").read_text()]
 
@@ -58,16 +53,7 @@ must("put", "earlier", 1)
 if not until(lambda: those_with("earlier") == list(DRIVERS), 30):
     not_staged(f"only {those_with('earlier')} follow the feed")
 
-cert("ca", "--dir", "new")
-trust([*HOLDERS, "feed1"], "new", "certs")
-for holder in HOLDERS:
-    cert(
-        *(("admin", holder) if holder == "alice" else ("node", holder, "--host", "127.0.0.1")), "--dir", "new"
-    )
-    for name in "tls.key", "tls.crt":
-        shutil.copy(Path("new", holder, name), Path("certs", holder))
-time.sleep(2)
-trust(HOLDERS, "new")
+replace_authority(HOLDERS, left_behind=["feed1"])
 if CONTROL:
     server.kill()
     server.wait()

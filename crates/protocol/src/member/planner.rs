@@ -18,7 +18,6 @@ use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 
 use super::Member;
 use crate::context::{Context, Timer};
-use crate::format::envelope::Plight;
 use crate::format::message::Message;
 
 /// The pause between two rounds of a range's learners doubles this many times.
@@ -100,22 +99,6 @@ impl Member {
                 return context.send(node, Message::RequestChanges(changes));
             }
         }
-    }
-
-    /// Who should write an operator's change, if this node reaches no majority but a replica that does, or is far from all
-    /// the others who could. Its own drafts would be out of date on arrival, and hold up everyone's while they were decided.
-    pub(super) fn nearer_writer(&self) -> Option<NodeId> {
-        let context = &self.context;
-        let answering =
-            context.map.system_range().replicas().iter().copied().filter(|&node| !context.is_quiet(node));
-        let system = context.map.system_range().id;
-        if context.plight(context.me, system) == Some(Plight::Carried) {
-            return answering.clone().find(|&node| !context.is_stranded(node, system));
-        }
-        // A peer that was never probed may be anywhere.
-        let mut measured = answering.clone().filter(|&node| !context.round_trip(node).is_zero()).peekable();
-        let remote = measured.peek().is_some() && measured.all(|node| context.is_far(node));
-        answering.clone().next().filter(|&first| remote && first != context.me)
     }
 
     pub(super) fn on_change_request(&mut self, changes: Vec<Change>) {

@@ -4,18 +4,20 @@
 
 **How it showed.** `tessera export >> file` was killed within a write, at a page that ended with a line. `import` accepted the file, and so dropped the other rows.
 
-**Cause.** A kill ends a write at any page. Other files are made longer first, so that zeros remain, but a write that appends would land behind those.
+**Cause.** A kill ends a write at any page. Other files were made longer first, so that zeros remained, but a write that appends would land behind those.
 
-**Fix.** The export appends zeros for each piece, and then writes the piece over them with `O_APPEND` turned off. Whatever others append keeps its place. Exports that share one open file, as under `xargs -P`, take turns by a record lock.
+**A failed fix.** The export appended zeros, and wrote over them with `O_APPEND` turned off. An independent, model-run test showed that a kill left it off, on an open file that the export shared with its parent.
+The resumed export then ended with 0, but with up to 168 kB of zeros in the file. That was worse, and the fix was undone.
 
-**Not taken.** A closing line would be taken for a row by programs that follow the manual. Spaces that keep line ends off the pages' ends would give a resumed export another checksum.
+**Fix.** Each piece claims its place in the file as zeros, and is written there only once the next piece has its place. So the file has zeros from the first row until the last. An export that appends opens its file anew through `/proc`, and leaves the inherited one alone.
+The same rule mends [exports side by side](bug-exports-side-by-side-tear-each-others-rows.md).
 
-**Cost.** Each appended byte is written to the page cache twice. A program that follows the growing file can see zeros, as it could with `>`. A file that the kernel keeps append-only cannot be overwritten, and is written as before.
+**Not taken.** A closing line would be taken for a row by programs that follow the manual of release 0.8.0, and `import` must take lines from other programs, which have none. So a file that is cut between two lines cannot be recognised.
+Spaces that keep line ends off the pages' ends would give a resumed export another checksum.
 
-**Tests.** `an_export_that_is_killed_within_a_write_to_a_file_is_refused` kills the export at each of 128 pages. `exports_that_append_to_one_file_leave_all_their_lines` guards what appending did before.
+**Cost.** Each appended byte is written to the page cache twice. A program that follows the growing file sees zeros.
 
-## The fix was undone
+**Still open.** A file that the export cannot open or overwrite is written in order, like a pipe. No write can then be kept from ending at a page, so the bug remains there.
 
-**The bug is open again, and the fix's tests went with it.** An independent, model-run test showed that the fix cleared `O_APPEND` on an open file that it shared with its parent. An export that was killed left it so,
-and the resumed one then ended with 0, but with up to 168 kB of zeros in the file, in three runs of three. That is worse, since the old bug at least shows in the exit code.
-Overwriting through a file that is opened separately was not tried. The same test found that exports which append to one file at once tear rows, with or without the fix, because their pieces end within lines.
+**Tests.** `an_export_that_is_killed_within_a_write_to_a_file_is_refused` kills the export at each of 128 pages. `an_export_that_was_killed_is_resumed_in_the_same_open_file` resumes it.
+`an_export_that_is_killed_while_it_appends_to_a_file_that_it_cannot_open_is_refused` is expected to fail.

@@ -43,7 +43,7 @@ pub async fn run(Args { source, at, prefix, after }: Args) -> Result<()> {
         note(format_args!("exporting at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
         let cut = despite_deletions(|| archive.cut_of_values(&span, at))?;
         to_stdout(|stdout| {
-            let (mut output, mut line) = (Output::new(stdout.get_ref())?, String::new());
+            let (mut output, mut line) = (Output::new(stdout.get_ref()), String::new());
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_LINE"));
             for row in cut {
                 let (cell, row) = row?;

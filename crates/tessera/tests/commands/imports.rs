@@ -28,6 +28,26 @@ impl Place {
     fn run(&self, line: &str) -> Ended {
         tessera(&format!("{line} --from file://{}/archive", self.0.path().display()))
     }
+
+    /// Runs a script in which `rows` exports, and returns what that leaves in a new `file`. `$AS` may name a wrapper.
+    fn export_by(&self, script: &str) -> String {
+        let script = format!(
+            r#"rows() {{ $AS "$0" export --from "file://$PWD/archive" "$@"; }}; rm -f file; {script}"#
+        );
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_tessera")]).current_dir(&self.0).output().unwrap();
+        fs::read_to_string(self.0.path().join("file")).unwrap()
+    }
+
+    /// Its lines have an odd length below 128, so one of so many pages ends with a line.
+    fn with_short_rows(count: usize) -> (Self, Vec<String>) {
+        let (place, lines) = (
+            Self::new(),
+            Vec::from_iter((0..count).map(|n| line(format!("{}{n:029}", n * 4 / count), "", 5))),
+        );
+        place.import(&lines.join("\n")).succeeds();
+        (place, lines)
+    }
 }
 
 fn line(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, at: u64) -> String {
@@ -277,6 +297,75 @@ fn an_export_that_is_killed_while_its_pipe_is_full_is_refused() {
         export.wait().unwrap();
         pipe.read_to_end(&mut passed).unwrap();
         copy.import(str::from_utf8(&passed).unwrap()).fails(2, "cut short");
+    }
+}
+
+/// Has an export that can write to its file but not open it, as under `sudo -u`.
+const LOCKED_OUT: &str =
+    "exec >> file; chmod 400 file; [ $(id -u) = 0 ] && AS='setpriv --bounding-set -dac_override'";
+
+/// A limit on the file's size ends a write at a page and then kills, as a signal may.
+fn kill_exports_at_each_page(opening: &str) {
+    let ((place, _), copy) = (Place::with_short_rows(10_000), Place::new());
+    for pages in 1..=128 {
+        let left = place.export_by(&format!("{opening}; ulimit -c 0; ulimit -f {}; rows", pages * 8));
+        assert!((1..=pages * 4096).contains(&left.len()));
+        assert_eq!(copy.import(&left).code, Some(2), "a part of the rows is imported");
+    }
+}
+
+#[test]
+fn an_export_that_is_killed_within_a_write_to_a_file_is_refused() {
+    ["exec > file", "exec >> file"].into_iter().for_each(kill_exports_at_each_page);
+}
+
+/// An open bug. See the README.
+#[test]
+#[should_panic = "a part of the rows is imported"]
+fn an_export_that_is_killed_while_it_appends_to_a_file_that_it_cannot_open_is_refused() {
+    kill_exports_at_each_page(&format!("{LOCKED_OUT}; printf ' '"));
+}
+
+#[test]
+fn an_export_that_was_killed_is_resumed_in_the_same_open_file() {
+    let (place, lines) = Place::with_short_rows(10_000);
+    let killed =
+        "exec >> file; (ulimit -c 0; ulimit -f 1500; rows); truncate -s -$(tail -n 1 file | wc -c) file";
+    let resumed =
+        format!(r#"{killed}; rows --at 6 --after "$(tail -n 1 file | cut -d '"' -f 4)"; echo last"#);
+    assert!(place.export_by(&resumed) == lines.join("\n") + "\nlast\n");
+}
+
+#[test]
+fn an_export_leaves_its_file_ready_for_the_next_writer() {
+    let (place, lines) = Place::with_short_rows(10_000);
+    for opening in ["exec > file", "exec >> file", LOCKED_OUT] {
+        let left = place.export_by(&format!("{opening}; echo first; rows; rows --prefix none; echo last"));
+        assert!(left == format!("first\n{}\nlast\n", lines.join("\n")), "{opening}");
+    }
+}
+
+#[test]
+fn exports_that_write_to_one_file_at_once_leave_all_their_lines() {
+    let (place, mut lines) = Place::with_short_rows(100_000);
+    lines.sort();
+    for (each, all) in [(">> file", ""), ("", ">> file"), ("", "> file")] {
+        let left = place
+            .export_by(&format!("for digit in 0 1 2 3; do rows --prefix $digit {each} & done {all}; wait"));
+        let mut found = Vec::from_iter(left.lines());
+        found.sort();
+        assert!(found == lines, "rows are torn with {each:?} and {all:?}");
+    }
+}
+
+#[test]
+fn an_export_that_is_killed_is_not_made_good_by_others_that_share_its_file() {
+    let ((place, _), copy) = (Place::with_short_rows(40_000), Place::new());
+    for opening in ["exec > file", "exec >> file"] {
+        let left = place.export_by(&format!(
+            "{opening}; (ulimit -c 0; ulimit -f 1500; rows --prefix 0); rows --prefix 1"
+        ));
+        copy.import(&left).fails(2, "cut short");
     }
 }
 

@@ -12,6 +12,6 @@
 
 **Not taken.** A command could count only on nodes with lower numbers. That refuses safe commands. A new kind of `Change` would have worked only after `finalize`.
 
-**Cost.** No message between nodes has room for keepers, so the node that is asked writes the epoch itself, even if another is nearer to the system range. A node of release 0.8.0 ignores the field. If a keeper goes while `--stolen` disowns the unaware, that command fails and must be repeated.
+**Cost.** No message between nodes has room for keepers, so the node that is asked writes the epoch itself, even if another is nearer to the system range. A node of release 0.8.0 [ignores the field](bug-two-nodes-are-disowned-at-once-through-a-node-of-the-last-release.md). If a keeper goes while `--stolen` disowns the unaware, that command fails and must be repeated.
 
 **Test.** `of_two_nodes_with_the_last_copies_that_are_disowned_at_once_one_keeps_its_disk`, in which a frozen node holds both commands between their check and their change.

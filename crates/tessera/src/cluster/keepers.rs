@@ -3,11 +3,13 @@
 //! Two commands may each find that the other's node has some writes. The cluster lets one through, and the other checks again.
 
 use anyhow::Result;
+use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
 use tessera_map::Map;
 use tessera_model::NodeId;
+use tonic::Status;
 
-use super::Cluster;
+use super::{Admin, Cluster, PATIENCE, ask, ask_each};
 use crate::exit::Exit;
 
 /// The members on whose disks a check may have counted.
@@ -45,5 +47,29 @@ impl Cluster {
                 return Err(refusal);
             }
         }
+    }
+
+    /// A node of release 0.8.0 ignores keepers. Unless the followed node can find writes, as later ones do, this turns to a
+    /// keeper at one of these addresses that can.
+    pub(super) async fn turn_to_one_that_heeds(
+        &mut self,
+        keepers: &[u32],
+        allowed: &[String],
+    ) -> Result<(), Status> {
+        let find = async |admin: &mut Admin| admin.find_writes(pb::FindWritesRequest::default()).await;
+        if ask(&self.address, PATIENCE, find).await.is_ok() {
+            return Ok(());
+        }
+        let keepers = self.present().filter(|member| keepers.contains(&member.id.0));
+        let addresses = keepers.map(|member| member.profile.client_address.to_string());
+        let addresses = Vec::from_iter(addresses.filter(|address| allowed.contains(address)));
+        let answers = ask_each(&addresses, PATIENCE, find).await;
+        let heeding =
+            addresses.into_iter().zip(answers).filter_map(|(address, answer)| answer.ok().map(|_| address));
+        let none =
+            |_| Status::failed_precondition("no node that knows of unshipped writes answers; try again");
+        self.address =
+            Self::open_from(&Vec::from_iter(heeding), self.map.epoch()).await.map_err(none)?.address;
+        Ok(())
     }
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A node's report now says that it has those fields. One that does not counts as silent, so the archive and the newer nodes must have every write between them.
 
-**Cost.** Such a command has a newer node read the archive's indexes. Below version 9 there are no notes of what each node owes, so an older gap makes it ask for `--force`. If no newer node runs, nobody can look: the removal warns, and the backup stops as it did under 0.8.0.
+**Cost.** Such a command has a newer node read the archive's indexes. Below version 9 there are no notes of what each node owes, so an older gap makes it ask for `--force`. If [all nodes are old](bug-the-last-copies-are-given-up-while-the-upgraded-node-is-down.md), nobody can look: the removal warns, and the backup stops as it did under 0.8.0.
 
 **Test.** The script of this name, also with `STORY=stop`.

@@ -7,6 +7,7 @@
 **Cause.** That release ignores the keepers of a change.
 
 **Fix.** A command sends a change with keepers only to a node that answers `FindWrites`, which came with the same release. The check has counted on such a node, so there is one.
+It may be the very node that the other command gives up, and the answer is then lost. So a command whose change is not in the map, while a keeper has gone, checks again.
 
 **Cost.** One more call, and one to each member if the followed node does not answer it.
 

@@ -57,5 +57,5 @@ say(ends)
 refusals = [code == 4 and "the last copy" in text for text, code in ends]
 successes = sum(code == 0 for _, code in ends)
 if successes == 0 or successes + sum(refusals) < 2:
-    not_staged("the commands did not count on each other's nodes")
+    not_staged(f"the commands did not count on each other's nodes: {ends}")
 verdict(successes == 2, f"{successes} of the two disks with the last copies were given up")

@@ -31,7 +31,7 @@ enum Risk {
     HasLeftovers,
     /// Some writes were found nowhere else.
     Unaccounted,
-    /// No node's release can tell.
+    /// All other members run a release that cannot tell.
     Unknown,
 }
 
@@ -87,8 +87,7 @@ async fn assess_drained(cluster: &Cluster, name: &str) -> Result<Risk> {
 
 /// Whether the archive and the other nodes' logs lack writes that these nodes may have by that time.
 pub async fn may_have_last_copy(cluster: &Cluster, nodes: &[NodeId], now: Timestamp) -> Result<bool> {
-    Ok(!nodes.is_empty()
-        && risk_without(cluster, nodes, Logs::OfAll, &mut Some(now)).await? == Risk::Unaccounted)
+    Ok(!nodes.is_empty() && risk_without(cluster, nodes, Logs::OfAll, &mut Some(now)).await? != Risk::Covered)
 }
 
 /// A node of release 0.8.0 cannot tell what its log has. So beside one, all writes up to `now` must be found without it.
@@ -105,14 +104,14 @@ async fn risk_without(
     let request = |reads_archive| pb::FindWritesRequest { debtors: debtors.clone(), reads_archive };
     let addresses = others.iter().map(|member| &member.profile.client_address);
     let answers = ask_each(addresses, PATIENCE, async |admin| admin.find_writes(request(false)).await).await;
-    let (mut all, mut readers, mut has_old_nodes) = (vec![], vec![], false);
+    let (mut all, mut readers, mut old_nodes) = (vec![], vec![], 0);
     for (member, answer) in others.iter().zip(answers) {
         match answer {
             Ok(found) => {
                 all.push((member.id, found));
                 readers.push(&member.profile.client_address);
             }
-            Err(status) if status.code() == Code::Unimplemented => has_old_nodes = true,
+            Err(status) if status.code() == Code::Unimplemented => old_nodes += 1,
             Err(status) if status.code() == Code::PermissionDenied => {
                 return Err(Exit::Denied.because(status.message()));
             }
@@ -120,8 +119,11 @@ async fn risk_without(
         }
     }
     let mut kept = kept_by(&all, logs, &cluster.map);
-    if has_old_nodes {
-        let Some(address) = readers.first() else { return Ok(Risk::Unknown) };
+    if old_nodes > 0 {
+        let Some(address) = readers.first() else {
+            // One that does not answer may be of a later release.
+            return Ok(if old_nodes == others.len() { Risk::Unknown } else { Risk::Unaccounted });
+        };
         if now.is_none() {
             let cut = ask(address, PATIENCE, async |admin| admin.cut_now(pb::CutNowRequest {}).await).await;
             *now = cut.ok().map(|cut| Timestamp(cut.at));
@@ -200,12 +202,17 @@ pub async fn check_disowning(cluster: &Cluster, node: NodeId) -> Result<Keepers>
 /// Refuses unless the archive can do without these members' disks.
 pub async fn check_loss(cluster: &Cluster, nodes: &[NodeId]) -> Result<Keepers> {
     let risk = assess(cluster, nodes, false).await?;
+    let names = some_of(nodes.iter().map(|&node| name_of(&cluster.map, node)));
+    if risk == Risk::Unknown {
+        note(format_args!(
+            "warning: the other nodes run an older release, and cannot tell whether the disk of {names} has unshipped writes"
+        ));
+    }
     if risk != Risk::Unaccounted {
         return Ok(risk.keepers(cluster, nodes));
     }
     Err(Exit::Refused.because(format!(
-        "the disk of {} may have the last copy of unshipped writes; let it ship them, or accept a gap in the archive with --force",
-        some_of(nodes.iter().map(|&node| name_of(&cluster.map, node)))
+        "the disk of {names} may have the last copy of unshipped writes; let it ship them, or accept a gap in the archive with --force"
     )))
 }
 

@@ -36,15 +36,22 @@ impl Cluster {
     ) -> Result<()> {
         loop {
             let keepers = check(self).await?;
-            let refusal = match self.change_beside(&keepers, change.clone(), &made).await {
-                Err(error) if Exit::of(&error) == Some(Exit::Refused) && !keepers.0.is_empty() => error,
+            let failure = match self.change_beside(&keepers, change.clone(), &made).await {
+                Err(error) if !keepers.0.is_empty() => error,
                 ended => return ended,
             };
-            // The node that has refused has the map that says why.
-            self.next_followed = None;
-            self.refresh().await;
+            match Exit::of(&failure) {
+                // The node that has refused has the map that says why.
+                Some(Exit::Refused) => {
+                    self.next_followed = None;
+                    self.refresh().await;
+                }
+                // The node that was asked may be the keeper that went. The map lacks the change, which has then lapsed.
+                Some(Exit::Unknown) => {}
+                _ => return Err(failure),
+            }
             if keepers.0.iter().all(|&node| self.map.is_present(node)) {
-                return Err(refusal);
+                return Err(failure);
             }
         }
     }

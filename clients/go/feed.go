@@ -75,18 +75,20 @@ type FeedWrite struct {
 // a [RejectedError] if the feed cannot go on, or a [NotAppliedError] if no server answers or the context ends.
 // It serves one loop at a time, and another loop goes on after the last batch.
 func Follow(ctx context.Context, addresses []string, options FeedOptions) iter.Seq2[FeedBatch, error] {
+	turn := 0
 	return func(yield func(FeedBatch, error) bool) {
 		take := func(batch FeedBatch) bool {
 			options.After = batch.Cursor
 			return yield(batch, nil)
 		}
-		if err := follow(ctx, addresses, options, take); err != nil {
+		if err := follow(ctx, addresses, &turn, options, take); err != nil {
 			yield(FeedBatch{}, err)
 		}
 	}
 }
 
-func follow(ctx context.Context, addresses []string, options FeedOptions, take func(FeedBatch) bool) error {
+// follow begins with the server whose turn it is, and moves that on at each failure.
+func follow(ctx context.Context, addresses []string, turn *int, options FeedOptions, take func(FeedBatch) bool) error {
 	servers, err := parseAddresses(addresses)
 	if err != nil {
 		return err
@@ -103,8 +105,8 @@ func follow(ctx context.Context, addresses []string, options FeedOptions, take f
 		request.Prefixes = append(request.Prefixes, []byte(prefix))
 	}
 	var failedAt time.Time
-	for turn := 0; ; turn++ {
-		address := servers[turn%len(servers)]
+	for {
+		address := servers[*turn%len(servers)]
 		err := receiveFeed(ctx, address, certs, request, func(batch *pb.FeedBatch) bool {
 			request.After, failedAt = batch.Cursor, time.Time{}
 			return take(readBatch(batch))
@@ -112,6 +114,7 @@ func follow(ctx context.Context, addresses []string, options FeedOptions, take f
 		if _, isRejected := err.(*RejectedError); isRejected || err == nil {
 			return err
 		}
+		*turn++
 		if failedAt = cmp.Or(failedAt, time.Now()); time.Since(failedAt) >= cmp.Or(options.Timeout, defaultTimeout) {
 			return &NotAppliedError{&failure{codes.Unknown, address, status.Convert(err).Message()}}
 		}

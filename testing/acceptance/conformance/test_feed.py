@@ -9,7 +9,7 @@ from pathlib import Path
 from threading import Thread
 from typing import Any
 
-from cluster import PATIENCE, Cluster, eventually
+from cluster import PATIENCE, Cluster, eventually, free_ports
 from drivers import Command, clients
 from feeds import Archived, load
 from proxy import Fault, Proxy
@@ -171,6 +171,21 @@ def test_a_second_loop_goes_on_after_the_first(secured: Cluster, stack: ExitStac
     whole = spell(archived.transactions(since, until), b"")
     assert len(whole) == 2
     assert {name: it.lines for name, it in followers.items()} == dict.fromkeys(followers, whole)
+
+
+def test_further_loops_reach_the_servers_that_come_later(secured: Cluster, stack: ExitStack) -> None:
+    archived = Archived(secured, stack)
+    # With so short a timeout, a loop ends at its second failure. Nothing listens on these ports.
+    port = stack.enter_context(free_ports())
+    addresses = ",".join([*(f"127.0.0.1:{port + at}" for at in range(3)), archived.addresses])
+    followers = follow(stack, addresses, secured.admin, f"{archived.now()} 0 1", timeout=0.001)
+
+    def has_a_batch(follower: Follower) -> bool:
+        if follower.ending.startswith("not-applied"):
+            follower.loop_again()
+        return follower.resolved > 0
+
+    eventually(lambda: all([has_a_batch(it) for it in followers.values()]))
 
 
 def test_a_large_batch_on_a_slow_link_is_no_silence(secured: Cluster, stack: ExitStack) -> None:

@@ -5,8 +5,10 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -67,9 +69,37 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	dialer := net.Dialer{Timeout: connectTimeout}
-	return dialFirst(ctx, ips, func(ctx context.Context, ip string) (net.Conn, error) {
+	return dialFirst(ctx, lastFirsts.next(address, ips), func(ctx context.Context, ip string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
 	})
+}
+
+// firstAddresses has the IP address with which the last dial of each name began.
+type firstAddresses struct {
+	sync.Mutex
+	last map[string]string
+}
+
+var lastFirsts firstAddresses
+
+// next puts another IP address first each time, since a frozen server's kernel still accepts connections.
+// They take turns in sorted order, because a name server may turn its answers too.
+func (f *firstAddresses) next(name string, ips []string) []string {
+	if len(ips) < 2 {
+		return ips
+	}
+	f.Lock()
+	defer f.Unlock()
+	if last, isKnown := f.last[name]; isKnown {
+		sorted := slices.Sorted(slices.Values(ips))
+		first := sorted[max(0, slices.IndexFunc(sorted, func(ip string) bool { return ip > last }))]
+		ips = slices.Clone(ips)
+		ips[slices.Index(ips, first)], ips[0] = ips[0], first
+	} else if f.last == nil {
+		f.last = map[string]string{}
+	}
+	f.last[name] = ips[0]
+	return ips
 }
 
 // dialFirst returns the first connection that is made. A net.Dialer would wait seconds for each silent address of a family.

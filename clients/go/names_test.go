@@ -86,3 +86,14 @@ func TestAFeedOutlastsASlowLookup(t *testing.T) {
 	err := receiveFeed(t.Context(), "feed.tessera.test:7400", nil, nil, nil)
 	expect(t, strings.Contains(err.Error(), "the lookup was awaited"), true)
 }
+
+func TestEachDialBeginsWithAnotherAddress(t *testing.T) {
+	var firsts firstAddresses
+	var order []string
+	// A name server may turn its answer too.
+	for _, answer := range []string{"b c a", "b c a", "c a b", "a b c"} {
+		order = append(order, strings.Join(firsts.next("db:7401", strings.Fields(answer)), ""))
+	}
+	expect(t, strings.Join(order, " "), "bca cba acb bac")
+	expect(t, firsts.next("other:7401", []string{"b", "a"})[0], "b")
+}

@@ -34,9 +34,24 @@ struct Name {
     /// Held by the one lookup that is under way.
     turn: Arc<tokio::sync::Mutex<()>>,
     last_answer: Mutex<Option<Vec<SocketAddr>>>,
+    /// Where the last dial began.
+    last_first: Mutex<Option<SocketAddr>>,
 }
 
 impl Name {
+    /// Puts another address first each time, since a frozen server's kernel still accepts connections.
+    /// They take turns in sorted order, because a name server may turn its answers too.
+    fn in_next_order(&self, mut addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        let mut last_first = self.last_first.lock();
+        if let Some(last) = *last_first
+            && let Some(next) = (0..addresses.len()).min_by_key(|&at| (addresses[at] <= last, addresses[at]))
+        {
+            addresses.swap(0, next);
+        }
+        *last_first = addresses.first().copied();
+        addresses
+    }
+
     async fn resolve(
         self: Arc<Self>,
         look_up: impl FnOnce() -> io::Result<Vec<SocketAddr>> + Send + 'static,
@@ -74,14 +89,15 @@ pub async fn on_own_thread<T: Send + 'static>(
     result.await.map_err(io::Error::other)
 }
 
-/// The addresses of `HOST:PORT`.
+/// The addresses of `HOST:PORT`, in the order in which to try them.
 async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(numeric) = address.parse() {
         return Ok(vec![numeric]);
     }
     let name = NAMES.lock().entry(address.into()).or_default().clone();
     let HostPort { host, port } = address.parse().map_err(io::Error::other)?;
-    name.resolve(move || look_up(&host, port.unwrap_or_default())).await
+    let addresses = name.clone().resolve(move || look_up(&host, port.unwrap_or_default())).await?;
+    Ok(name.in_next_order(addresses))
 }
 
 /// Blocks. A last dot means something to name servers, but keeps a name from being found in `/etc/hosts`.
@@ -134,6 +150,15 @@ mod tests {
         assert_eq!(first_to_connect([1, 2, 1, 3].map(answer).concat(), connect).await.unwrap(), 3);
         let refused = first_to_connect([2, 2].map(answer).concat(), connect).await.unwrap_err();
         assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[test]
+    fn each_dial_begins_with_another_address() {
+        let name = Name::default();
+        let orders = [[2, 3, 1], [2, 3, 1], [3, 1, 2], [1, 2, 3]].map(|ports| {
+            Vec::from_iter(name.in_next_order(ports.map(answer).concat()).iter().map(SocketAddr::port))
+        });
+        assert_eq!(orders, [[2, 3, 1], [3, 2, 1], [1, 3, 2], [2, 1, 3]]);
     }
 
     #[tokio::test]

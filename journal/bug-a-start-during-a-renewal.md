@@ -8,6 +8,8 @@
 
 **Fix.** A key that does not fit its certificate gives exit code 72, as [a wrong clock](bug-wrong-clock-under-tls.md) does, and the unit starts the node again.
 
-**Cost.** A node whose key really is wrong is restarted every two seconds, with the same error each time. A file that is cut short at the very moment of the start still gives 78.
+**That was not enough.** An independent, model-run test of the operator's tools raced starts with the manual's own renewal, `tar -x && chown -R`. About one in twelve still ended with 78, because a file was missing, empty or not yet the node's. So a node or feed server now reads unusable files again for two seconds before it gives up.
 
-**Test.** The second half of `a_node_whose_certificate_may_soon_do_is_started_again` in `crates/tessera/tests/commands/certificates.rs`.
+**Cost.** A node whose key really is wrong is restarted every two seconds, with the same error each time. Other mistakes in a server's files are reported two seconds later. A renewal that leaves a file unusable for longer than that still gives 78, and other commands do not wait.
+
+**Tests.** `a_server_that_starts_during_a_renewal_reads_its_files_again` and the second half of `a_node_whose_certificate_may_soon_do_is_started_again` in `crates/tessera/tests/commands/certificates.rs`, and [the script](../testing/reproductions/guards/a-start-during-the-manuals-renewal-exits-for-good.py).

@@ -8,6 +8,6 @@
 
 **Fix.** Loading tells a failure of dates apart, for the holder's chain and for its authority, and also a key that does not fit. A node then exits with 72, after which the unit starts it again. Other commands keep 78. Waiting inside the process was not chosen, because somebody who starts a node with an expired certificate should get an error at once.
 
-**Cost.** A node whose certificate has really expired is restarted every two seconds until it is renewed. A file that is cut short at the very moment of the start still gives 78. The exit code is new, and the changelog says so.
+**Cost.** A node whose certificate has really expired is restarted every two seconds until it is renewed. The exit code is new, and the changelog says so.
 
 **Tests.** `a_node_whose_certificate_may_soon_do_is_started_again` in `crates/tessera/tests/commands/certificates.rs`, and [the script](../testing/reproductions/clocks/a-node-that-starts-on-a-wrong-clock-under-tls-stays-down.py), which plays systemd's part by the unit's settings.

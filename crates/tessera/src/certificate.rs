@@ -3,16 +3,35 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use tessera_access::{Privilege, Tls};
 
 use crate::exit::Exit;
 
+const RENEWAL_PAUSE: Duration = Duration::from_millis(100);
+const RENEWAL_PAUSES_MAX: usize = 20;
+
 static TLS: OnceLock<Tls> = OnceLock::new();
 
 pub fn adopt(folder: &Path) -> Result<()> {
     TLS.set(Tls::load(folder)?).map_err(|_| anyhow!("this process already has a certificate"))
+}
+
+/// For a server, which stays down after a mistake of configuration. During a renewal, a file may be missing, cut short or
+/// another user's for a moment.
+pub fn adopt_patiently(folder: &Path) -> Result<()> {
+    for _ in 0..RENEWAL_PAUSES_MAX {
+        match adopt(folder) {
+            Err(error) if matches!(error.downcast_ref(), Some(tessera_access::Error::Unusable { .. })) => {
+                thread::sleep(RENEWAL_PAUSE)
+            }
+            adopted => return adopted,
+        }
+    }
+    adopt(folder)
 }
 
 pub fn tls() -> Option<&'static Tls> {

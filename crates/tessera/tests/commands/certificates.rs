@@ -10,7 +10,7 @@ use tessera_client::Tls;
 use tokio::time::{sleep, timeout};
 
 use crate::access::connect;
-use crate::harness::{Dev, eventually, tessera};
+use crate::harness::{Dev, Process, eventually, tessera};
 use crate::operating::Deposits;
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
@@ -97,6 +97,28 @@ async fn an_open_connection_ends_with_its_certificate() {
     dev.certify("admin visitor --valid-for 8s");
     open_connection(&dev, "visitor").await.await;
     dev.run_as("visitor", "status").fails(78, "expired");
+}
+
+#[test]
+fn a_server_that_starts_during_a_renewal_reads_its_files_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().display();
+    tessera(&format!("cert ca --dir {path}")).succeeds();
+    for server in
+        [format!("serve --name n1 --data-dir {path}/data"), format!("feed serve --from file://{path}")]
+    {
+        tessera(&format!("cert admin alice --dir {path}")).succeeds();
+        let (key, new_key) = (folder.path().join("alice/tls.key"), folder.path().join("new.key"));
+        fs::rename(&key, &new_key).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&key).status().unwrap().success());
+        let mut server = Process::start(format!("{server} --certs {path}/alice").split(' '));
+        // This opens once the server reads, which then finds the key empty.
+        let pipe = fs::File::create(&key).unwrap();
+        fs::rename(&new_key, &key).unwrap();
+        drop(pipe);
+        // It can say so only of files that it has taken up.
+        server.wait().fails(78, "the certificate is for alice");
+    }
 }
 
 #[test]

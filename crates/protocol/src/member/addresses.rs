@@ -160,6 +160,8 @@ impl Addresses {
             return true;
         }
         context.suspect(from);
+        let now = context.now();
+        context.node.links.liveness_mut(from).into_iter().for_each(|peer| peer.on_turned_away(now));
         // A mere packet may be a late one of an incarnation that has ended.
         if context.node.links.liveness(from).is_some_and(|peer| peer.has_echoed(rival.turn + 1)) {
             let refusal = Envelope(Contents::RunsElsewhere(incarnation, address, context.me));

@@ -18,10 +18,20 @@ impl World {
             && self.is_stormy()
             && is_member
             && are_all_placed
+            && !(self.is_truce() && self.has_another_moved(id))
             && self.rng.bool()
         {
             self.renumber(id);
         }
+    }
+
+    /// Two machines at addresses that the map lacks cannot reach each other, and in a truce no witness may be out of reach.
+    fn has_another_moved(&self, id: MachineId) -> bool {
+        self.machines.iter().filter(|other| other.id != id).any(|other| {
+            let member =
+                self.monitor.newest.as_ref().zip(other.node).and_then(|(map, node)| map.member(node));
+            member.is_some_and(|member| member.profile.peer_address != other.address)
+        })
     }
 
     pub fn renumber(&mut self, id: MachineId) {

@@ -156,6 +156,45 @@ fn an_old_disk_at_a_new_address_meets_a_witness_that_is_up_without_strict_restar
     cluster.finish();
 }
 
+/// `R14-moved-witness`. Only 1 has seen the last write of 2. It is back in time, but 2 listens at its new address only a second later.
+#[test]
+fn an_old_disk_meets_a_witness_at_a_new_address_without_strict_restarts_too() {
+    for (versions, lateness) in LAST_TWO.into_iter().flat_map(|it| [5, 300, 900].map(|late| (it, late))) {
+        let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]).opted_out() });
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(10));
+        cluster.back_up(2);
+        let missed = cluster.isolate(&[3]);
+        cluster.commit(1, &["k0"]);
+        cluster.roll_back(2);
+        cluster.renumber(1);
+        cluster.run_for(ms(1));
+        cluster.lift(missed);
+        cluster.start(2);
+        cluster.run_for(ms(lateness));
+        cluster.start(1);
+        cluster.run_until(|cluster| cluster.report(2).serving || cluster.count(Event::RollbackFound) > 0);
+        assert_eq!(cluster.read(3, "k0"), "1,2,", "{lateness} ms late at {versions:?}");
+        cluster.finish();
+    }
+}
+
+/// `R14-moved-for-ever`. No incarnation of 1 lasts until it is listened to.
+#[test]
+fn a_peer_that_keeps_crashing_at_a_new_address_holds_up_no_start() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.renumber(1);
+    cluster.kill(2);
+    cluster.start(2);
+    for _ in 0..8 {
+        cluster.start(1);
+        cluster.run_for(ms(500));
+        cluster.kill(1);
+    }
+    assert!(cluster.report(2).serving);
+    cluster.finish();
+}
+
 /// The copy has taken a write at another address. Then the first folder starts at its own, beside its anchor.
 #[test]
 fn a_folder_that_was_left_at_the_old_address_loses_nothing() {

@@ -247,6 +247,22 @@ fn a_disk_that_was_given_up_finds_a_peer_that_has_moved_while_the_map_cannot_cha
     cluster.commit(1, &["k0"]);
 }
 
+/// `R18-moved-peer`. The same, but most of its peers answer, so only being lost makes it look.
+#[test]
+fn a_disk_that_was_given_up_looks_for_a_peer_that_has_moved_although_it_hears_the_rest() {
+    let mut cluster = being_refilled();
+    cluster.discard_messages(|_, message| matches!(message, Message::RequestChanges(_)));
+    cluster.swap_disks(2);
+    cluster.renumber(1);
+    cluster.start(1);
+    assert!(serves(&mut cluster, 1));
+    cluster.start(2);
+    cluster.run_for(ms(10_000));
+    cluster.crash(3);
+    cluster.run_for(ms(3000));
+    cluster.commit(1, &["k0"]);
+}
+
 const SPARE: u32 = OPERATOR + 1;
 
 /// All founders but one move, and the map has their new addresses.
@@ -275,6 +291,22 @@ fn a_node_at_a_new_address_follows_a_seed_that_has_joined_in_its_absence() {
     cluster.set_seed(2, SPARE);
     cluster.start(2);
     cluster.run_until(|cluster| cluster.report(2).serving && moves_in_the_map(cluster, 2) == 1);
+    cluster.finish();
+}
+
+/// It has no address that leads to a peer, and no peer has its own, so no design could do without the operator.
+#[test]
+fn a_node_that_has_moved_as_have_all_its_seeds_serves_once_its_join_is_corrected() {
+    let mut cluster = strict(&[1, 2, 3]);
+    let away = cluster.isolate(&[2]);
+    cluster.renumber(2);
+    cluster.start(2);
+    move_all_but(&mut cluster, 2);
+    cluster.lift(away);
+    assert!(!serves(&mut cluster, 2));
+    cluster.kill(2);
+    cluster.start(2);
+    assert!(serves(&mut cluster, 2));
     cluster.finish();
 }
 

@@ -116,9 +116,12 @@ fn a_wrong_row_is_found_though_it_changes_no_effect() {
 
 #[test]
 fn a_read_by_consensus_finds_a_wrong_balance() {
-    let mut cluster = with_90_on(1);
-    cluster.get(7, &[PAYER]);
-    assert_repaired(&mut cluster, "10");
+    for way in WITH_AND_WITHOUT_WITNESSES {
+        let mut cluster = bank_with(way(unattended_plan(&[&[1, 2, 3], &[4, 5, 6]])));
+        cluster.plant(1, PAYER, Some("90"));
+        cluster.get(7, &[PAYER]);
+        assert_repaired(&mut cluster, "10");
+    }
 }
 
 /// The overdraft passes an attempt that never commits, so no sum is compared.

@@ -301,6 +301,19 @@ fn one_fast_clock_and_one_slow_disk_refuse_no_deadline() {
     cluster.finish();
 }
 
+/// `floor-names-no-time`. While 3 is awaited, the others have their floor but forget nothing.
+#[test]
+fn a_call_whose_first_attempt_lies_below_a_floor_commits() {
+    for wait in (200..1200).step_by(100) {
+        let mut cluster = zoned();
+        cluster.isolate(&[3]);
+        cluster.set_clock(1, 1900);
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(wait));
+        cluster.commit(5, &["k0"]);
+    }
+}
+
 /// Its write raises the range's floor past the others' clocks.
 #[test]
 fn one_clock_that_is_a_little_fast_aborts_no_call() {
@@ -326,6 +339,8 @@ fn a_clock_source_that_runs_fast_moves_no_timestamp() {
                 (1..=2).for_each(|machine| cluster.commit(machine, &["k0"]));
             }
         }
+        let newest = cluster.stored_rows(2).iter().map(|(_, row)| row.version.at).max().unwrap();
+        assert!(newest < cluster.true_time() + ms(1000), "{newest:?} at {:?}", cluster.true_time());
         let until = cluster.true_time() + ms(2000);
         let call = capture(&mut cluster, 2, until);
         assert_eq!(verdict(&mut cluster, call), Ok(Verdict::Committed));

@@ -58,14 +58,16 @@ fn a_rollback_goes_unnoticed_while_every_witness_is_unreachable() {
 /// outlives the witness.
 #[test]
 fn a_short_rollback_loses_nothing_though_every_witness_restarts() {
-    let mut cluster = after_a_rollback(Script::new(3, &[&[1, 2, 3]]));
-    cluster.crash(1);
-    [1, 2].into_iter().for_each(|machine| cluster.start(machine));
-    cluster.run_until(|cluster| cluster.report(2).serving);
-    assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
-    cluster.isolate(&[1]);
-    assert_eq!(cluster.read(3, "k0"), "1,");
-    cluster.finish();
+    for way in WITH_AND_WITHOUT_WITNESSES {
+        let mut cluster = after_a_rollback(Script::with(way(Plan::calm(3, &[&[1, 2, 3]]))));
+        cluster.crash(1);
+        [1, 2].into_iter().for_each(|machine| cluster.start(machine));
+        cluster.run_until(|cluster| cluster.report(2).serving);
+        assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
+        cluster.isolate(&[1]);
+        assert_eq!(cluster.read(3, "k0"), "1,");
+        cluster.finish();
+    }
 }
 
 /// The only witness is the coordinator, which holds no range and is not asked. It has the vote of 2,

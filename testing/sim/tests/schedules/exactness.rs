@@ -11,7 +11,10 @@ use super::*;
 
 /// No fence comes in time to put the votes above everything anyway.
 fn unfenced(ranges: &[&[u32]]) -> Script {
-    let mut plan = plan(ranges);
+    unfenced_with(plan(ranges))
+}
+
+fn unfenced_with(mut plan: Plan) -> Script {
     plan.timing.fence = FORGETTING * 4;
     // Effects are synced within 2 ms.
     plan.timing.lazy_sync /= 8;
@@ -103,25 +106,27 @@ fn a_successor_has_the_timestamp_cache_of_a_half_that_had_recollected() {
 /// B is forgotten with its generation while 1 is away. A has a lower id, in the next, and only the vote of 1.
 #[test]
 fn a_belated_vote_is_above_what_the_replica_has_forgotten() {
-    let mut cluster = unfenced(&[&[1, 2, 3]]);
-    cluster.set_clock(5, 1500);
-    cluster.set_clock(6, -1500);
-    let apart = cluster.cut(&[1], &[2, 3, 4, 5]);
-    cluster.begin_move(OPERATOR, 1, 3, 4);
-    cluster.run_until(|cluster| step(cluster) == Some(Step::Joint));
-    cluster.run_for(ms(1000));
-    cluster.commit(5, &["k0"]);
-    cluster.run_until(|cluster| step(cluster).is_none());
-    cluster.run_for(ms(20));
-    [2, 4].into_iter().for_each(|machine| cluster.crash(machine));
-    cluster.append(6, &["k0"]);
-    cluster.run_for(ms(1));
-    cluster.crash(6);
-    cluster.lift(apart);
-    cluster.start(2);
-    cluster.run_for(ms(3000));
-    assert_eq!(cluster.read(2, "k0"), "1,2,");
-    cluster.finish();
+    for way in WITH_AND_WITHOUT_WITNESSES {
+        let mut cluster = unfenced_with(way(plan(&[&[1, 2, 3]])));
+        cluster.set_clock(5, 1500);
+        cluster.set_clock(6, -1500);
+        let apart = cluster.cut(&[1], &[2, 3, 4, 5]);
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        cluster.run_until(|cluster| step(cluster) == Some(Step::Joint));
+        cluster.run_for(ms(1000));
+        cluster.commit(5, &["k0"]);
+        cluster.run_until(|cluster| step(cluster).is_none());
+        cluster.run_for(ms(20));
+        [2, 4].into_iter().for_each(|machine| cluster.crash(machine));
+        cluster.append(6, &["k0"]);
+        cluster.run_for(ms(1));
+        cluster.crash(6);
+        cluster.lift(apart);
+        cluster.start(2);
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.read(2, "k0"), "1,2,");
+        cluster.finish();
+    }
 }
 
 /// The journal of 2 does not show which cells C's high timestamp is for. So A, on other cells and with a lower

@@ -65,6 +65,25 @@ fn a_block_that_has_long_waited_to_be_read_is_replayed() {
     cluster.finish();
 }
 
+/// `lag-drops-blocks`. Echoes overtake the blocks, since the sources' disks are slow too.
+#[test]
+fn a_slow_block_gets_as_much_longer_as_its_node_lags() {
+    let (mut cluster, requests) = (behind_for(ms(2000)), Rc::new(Cell::new(0)));
+    build_up_lag(&mut cluster, 1500);
+    let (sum, before) = (requests.clone(), cluster.count(Event::BlockReplayed));
+    cluster.discard(move |parcel| {
+        let wants = |message: &Message| matches!(message, Message::Range(_, ToRange::WantBlock(_)));
+        sum.set(sum.get() + parcel.envelope.messages().filter(wants).count() as u64);
+        false
+    });
+    for _ in 0..5 {
+        [1, 2].into_iter().for_each(|machine| cluster.stall_bulk(machine, ms(2000)));
+        write(&mut cluster, &[1], 2020);
+    }
+    let replayed = cluster.count(Event::BlockReplayed) - before;
+    assert!(replayed >= 3 && requests.get() <= replayed + 1, "{replayed} of {}", requests.get());
+}
+
 #[test]
 fn a_replica_that_is_behind_leaves_new_attempts_to_the_others_while_its_node_is_crowded() {
     let (mut cluster, votes) = (behind_for(ms(3000)), Rc::new(Cell::new(0)));

@@ -25,6 +25,7 @@ fn changes_of_different_settings_that_were_proposed_on_the_same_map_all_last() {
 fn condemning_the_highest_node_number_changes_nothing() {
     let mut cluster = cluster(&[&[1, 2, 3]]);
     let epoch = cluster.map().epoch();
+    assert_eq!(cluster.map().held_by(NodeId(u32::MAX)).count(), 0);
     cluster.propose(OPERATOR, Change::Condemn(NodeId(u32::MAX)));
     cluster.run_for(ms(1000));
     assert_eq!(cluster.map().epoch(), epoch);

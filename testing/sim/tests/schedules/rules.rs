@@ -160,15 +160,17 @@ fn refusals_alone_do_not_make_an_attempt_invalid() {
 /// R12. Only 1 has applied X, and it dies.
 #[test]
 fn what_only_one_replica_has_applied_is_not_forgotten() {
-    let mut cluster = Script::with(unverified(plan(&[&[1, 2, 3]])));
-    let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
-    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));
-    cluster.commit(1, &["k0"]);
-    cluster.run_for(FORGETTING);
-    cluster.destroy(1);
-    cluster.lift(ignorance);
-    cluster.run_until(|cluster| cluster.count(Event::Applied) == 3);
-    cluster.finish();
+    for versions in LAST_TWO {
+        let mut cluster = Script::with(unverified(Plan { versions, ..plan(&[&[1, 2, 3]]) }));
+        let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
+        cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(FORGETTING);
+        cluster.destroy(1);
+        cluster.lift(ignorance);
+        cluster.run_until(|cluster| cluster.count(Event::Applied) == 3);
+        cluster.finish();
+    }
 }
 
 /// R10. The same, while the range splits. Had 1 retired the generation, only it could fill the others.

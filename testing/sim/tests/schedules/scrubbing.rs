@@ -1,5 +1,7 @@
 //! W3: the nodes compare all rows once in each period, and the hottest keys often, with no operator.
 
+use std::rc::Rc;
+
 use tessera_map::Change;
 use tessera_model::{Key, Operation};
 use tessera_protocol::report::Event;
@@ -181,4 +183,34 @@ fn an_idle_node_trims_its_journal_soon_after_an_install() {
     let before = cluster.count(Event::Checkpoint);
     cluster.run_for(ms(60_000));
     assert_eq!(cluster.count(Event::Checkpoint), before + 1);
+}
+
+/// `W3-gives-way`. No slow link explains why each add waits for half a second, so at any time one of them looks stuck.
+#[test]
+fn a_wrong_balance_is_compared_although_its_adds_always_look_stuck() {
+    let mut plan = Plan { tallies: true, ..plan(&[&[1, 2, 3], &[4, 5, 6]]).without_delegates() };
+    plan.timing.compare_hot = ms(1000);
+    let mut cluster = Script::with(plan);
+    let opening = cluster.write(7, vec![], vec![Operation::QuietAdd(Key::new("k0"), 1)]);
+    cluster.await_reply(opening).unwrap();
+    cluster.run_for(FORGETTING);
+    (0..2).for_each(|_| restart(&mut cluster, &[2]));
+    cluster.plant(2, "k0", Some("900"));
+    // Each add that waits for the other range is passed by one that does not, so W1 can compare no sum.
+    (4..=6).for_each(|machine| cluster.delay(machine, ms(8)));
+    let heard_before = Rc::new(std::cell::Cell::new(cluster.true_time()));
+    let limit = heard_before.clone();
+    cluster.discard_messages(move |parcel, message| {
+        let is_young = matches!(message, Message::Share(id, _) if id.attempt.time >= limit.get());
+        is_young && (4..=6).contains(&parcel.from.0) && parcel.to.0 <= 3
+    });
+    for number in 0..250 {
+        heard_before.set(cluster.true_time() - ms(500));
+        let adds = ["k0", &format!("k1/{number}")].map(|key| Operation::QuietAdd(Key::new(key), 1));
+        for (adds, pause) in [(&adds[..], 2), (&adds[..1], 38)] {
+            cluster.write(7, vec![], adds.to_vec());
+            cluster.run_for(ms(pause));
+        }
+    }
+    assert_eq!(cluster.count(Event::Outvoted), 1);
 }

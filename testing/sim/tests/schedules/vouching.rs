@@ -12,17 +12,17 @@ use super::*;
 /// must not vote in the new set until it has met 4, who knows that its disk is old.
 #[test]
 fn a_replica_votes_in_a_new_set_only_once_a_majority_of_it_has_checked_its_disk() {
-    return_to_a_new_set(Duration::ZERO);
+    return_to_a_new_set(|plan| plan, Duration::ZERO);
 }
 
 /// The same, but 1 already follows the stream of 2 when they hear of the new set. A read needs no vote, only echoes.
 #[test]
 fn the_echo_of_a_replica_that_is_no_longer_vouched_for_serves_no_read() {
-    return_to_a_new_set(ms(2000));
+    WITH_AND_WITHOUT_WITNESSES.into_iter().for_each(|way| return_to_a_new_set(way, ms(2000)));
 }
 
-fn return_to_a_new_set(apart_for: Duration) {
-    let mut cluster = cluster(&[&[1, 2, 3]]);
+fn return_to_a_new_set(way: fn(Plan) -> Plan, apart_for: Duration) {
+    let mut cluster = Script::with(way(plan(&[&[1, 2, 3]])));
     cluster.run_for(ms(10));
     let absence = cluster.isolate(&[1]);
     cluster.run_for(ms(10));

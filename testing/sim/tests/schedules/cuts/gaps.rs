@@ -140,7 +140,28 @@ fn an_add_that_was_stuck_through_copies_is_shipped_with_the_sum_of_its_order() {
     finish_without_a_gap(cluster);
 }
 
-/// `C4-intact-though-copied`. 1 misses the end of the attempt, so its log must not vouch for that time.
+/// `C4-intact-though-copied`. The attempt ends just before the copy, so the straggler still waits for it when that comes.
+#[test]
+fn a_copy_that_has_the_stuck_attempt_ends_the_log_of_a_replica_that_still_awaits_it() {
+    let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.take_archive_away(OUTAGE);
+    let parts = withhold_parts(&mut cluster);
+    cluster.append(7, &["k0", "k1"]);
+    cluster.run_for(FORGETTING);
+    cluster.commit(7, &["k0.logged"]);
+    cluster.run_for(FORGETTING);
+    let away = cluster.isolate(&[1]);
+    cluster.commit(7, &["k0.missed"]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && matches!(message, Message::Share(..)));
+    cluster.lift(parts);
+    cluster.run_until(|cluster| (2..=3).all(|machine| cluster.stored_value(machine, "k0").is_some()));
+    cluster.lift(away);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    finish_without_a_gap(cluster);
+}
+
+/// 1 misses the end of the attempt, so its log must not vouch for that time.
 #[test]
 fn a_copy_that_has_the_stuck_attempt_ends_the_log_before_it() {
     let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });

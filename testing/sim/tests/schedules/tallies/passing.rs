@@ -67,16 +67,18 @@ fn two_credits_that_each_fit_do_not_overflow_together() {
 /// `Q3-commute-in-votes`. T has the lower id, and reaches its replicas only after a client has read U.
 #[test]
 fn an_add_that_comes_late_gives_the_row_a_new_version() {
-    let mut cluster = bank(&[&[1, 2, 3]], 1 << 20);
-    let slow = cluster.hold(|parcel| parcel.from.0 == 4);
-    let late = add(&mut cluster, 4, &[("k0", 7)]);
-    cluster.run_for(ms(1));
-    commit(&mut cluster, 1, &[("k0", 20)]);
-    let before = row(&mut cluster, 1, "k0");
-    cluster.lift(slow);
-    assert_eq!(verdict(&mut cluster, late), Verdict::Committed);
-    assert!(row(&mut cluster, 1, "k0").version > before.version);
-    cluster.finish();
+    for way in WITH_AND_WITHOUT_WITNESSES {
+        let mut cluster = opened(way(plan(&[&[1, 2, 3]])));
+        let slow = cluster.hold(|parcel| parcel.from.0 == 4);
+        let late = add(&mut cluster, 4, &[("k0", 7)]);
+        cluster.run_for(ms(1));
+        commit(&mut cluster, 1, &[("k0", 20)]);
+        let before = row(&mut cluster, 1, "k0");
+        cluster.lift(slow);
+        assert_eq!(verdict(&mut cluster, late), Verdict::Committed);
+        assert!(row(&mut cluster, 1, "k0").version > before.version);
+        cluster.finish();
+    }
 }
 
 /// `Q2-passes-readers`. R would have T without U, although U could be answered before T has reached its other range.

@@ -22,8 +22,13 @@ SECONDS_EACH = 600
 SECONDS_TO_CLEAN_UP = 10
 
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+# A JVM names a file in the second by its process id, which one in another story may have too.
+OWN_FOLDERS = ["/dev/shm", "/tmp/hsperfdata_root"]
+SET_UP = " && ".join(
+    ["ip link set lo up", *(f"mkdir -p {it} && mount -t tmpfs none {it}" for it in OWN_FOLDERS)]
+)
 # The first process of the namespaces. It reaps orphans, and its end kills whatever is left.
-INIT = ["bash", "-c", 'ip link set lo up && mount -t tmpfs none /dev/shm || exit 2; "$@"; exit $?', "init"]
+INIT = ["bash", "-c", f'{SET_UP} || exit 2; "$@"; exit $?', "init"]
 # Python exits with 1 after an exception that nothing caught, which must not pass for the bug.
 UNCAUGHT = re.compile(r'^Traceback \(most recent call last\):\n  File ".*", line \d+, in <module>$', re.M)
 

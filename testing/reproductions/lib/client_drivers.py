@@ -14,8 +14,7 @@ def drivers(folder):
     subprocess.run(build, cwd=ROOT / "clients/go", check=True)
     return {
         "go": [go],
-        # JVMs with one process id in different namespaces would share a file in /tmp, and say so on stdout.
-        "java": ["java", "-XX:-UsePerfData", "-cp", f"{java}/lib/*:{java}/test-classes", "tessera.Driver"],
+        "java": ["java", "-cp", f"{java}/lib/*:{java}/test-classes", "tessera.Driver"],
         "rust": [ROOT / "target/release/examples/driver"],
         "python": [sys.executable, ROOT / "testing/acceptance/conformance/python_driver.py"],
     }

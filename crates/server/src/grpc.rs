@@ -56,6 +56,8 @@ const HEADER_BYTES: usize = 128;
 pub const QUESTION_BYTES_MAX: usize = 64 << 10;
 /// Frees the streams of clients that vanished without closing their connection.
 const KEEPALIVE: Duration = Duration::from_secs(30);
+/// How long a revoked caller's connection lasts after its first call. Only on a new one does a client show a new name.
+const DENIED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Services {
@@ -75,7 +77,12 @@ pub async fn converse(socket: Socket, caller: Caller, services: Services) {
 }
 
 /// The calls are no tasks of their own, so that they change lanes with their connection.
-async fn serve_calls(socket: Socket, caller: Caller, services: Services) {
+async fn serve_calls(socket: Socket, caller: Caller, mut services: Services) {
+    // It will end as all do when the node stops, so that no denial is lost.
+    let mut awaits_denial = caller.came_revoked();
+    if awaits_denial {
+        services.stop = services.stop.child_token();
+    }
     let (socket, unflushed) = Watched::new(socket, caller.clone(), services.lanes.clone());
     let handshake = Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
@@ -112,6 +119,10 @@ async fn serve_calls(socket: Socket, caller: Caller, services: Services) {
             call = next_call => {
                 let Some(Ok((request, respond))) = call else { return };
                 store.caller.has_spoken();
+                if std::mem::take(&mut awaits_denial) {
+                    let stop = services.stop.clone();
+                    tokio::spawn(sleep(DENIED_FOR).map(move |()| stop.cancel()));
+                }
                 let charge = store.caller.account().charge(bytes_of(&request));
                 calls.push(serve(request, respond, &store, &services).map(|()| charge));
             }

@@ -78,6 +78,22 @@ def test_a_new_certificate_is_taken_up_when_the_old_is_revoked(
     assert [ask("pay", "-") for _ in range(5)] == [COMMITTED] * 5
 
 
+def test_a_new_certificate_is_taken_up_after_the_old_was_denied(
+    secured: Cluster, stack: ExitStack, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    secured.tessera("put acct/a 1000000")
+    old, new = (secured.certify(f"read-write {name} --prefix acct/") for name in ("leaked", "fresh"))
+    monkeypatch.setenv("TESSERA_CERTS", str(shutil.copytree(old, tmp_path / "certs")))
+    ask = start(stack, secured.addresses, timeout=5)
+    eventually(lambda: ask("pay", "-") == COMMITTED)
+    secured.tessera("cert revoke leaked")
+    # By then each client has connected again, to be denied.
+    for _ in range(20):
+        eventually(lambda: set(ask("pay", "-").values()) == {"rejected"})
+    shutil.copytree(new, tmp_path / "certs", dirs_exist_ok=True)
+    eventually(lambda: ask("pay", "-") == COMMITTED)
+
+
 def test_names_are_looked_up_anew(tmp_path: Path, stack: ExitStack) -> None:
     nodes = Nodes(tmp_path, stack, by_name=True)
     nodes.tessera("put acct/a 100")

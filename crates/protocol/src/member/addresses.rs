@@ -195,15 +195,18 @@ impl Addresses {
     }
 
     /// It writes to the one who answered, so that others can find it there, and to those whom it was trying to reach.
-    /// Where its own map says that the first is lost, any of them will do.
+    /// Where its own map says that the first is lost, it also writes to one of the rest.
     pub fn on_answer(&self, context: &mut Context, cluster: ClusterId, addresses: Vec<(NodeId, Address)>) {
-        let mut has_contact = false;
-        for (node, address) in addresses {
+        let (mut has_contact, is_present) = (false, context.map.is_present(context.me));
+        for (place, (node, address)) in addresses.into_iter().enumerate() {
             let is_member = context.map.is_present(node) || node > context.map.last_node();
-            if cluster != context.map.cluster() || node == context.me || !is_member {
+            // A lost member that answers has come back. It would write first to one that is present, but may not know where to.
+            let has_returned = place == 0 && !is_member && context.map.may_speak(node) && is_present;
+            if cluster != context.map.cluster() || node == context.me || !(is_member || has_returned) {
                 continue;
             }
-            let is_wanted = !std::mem::replace(&mut has_contact, true)
+            let is_wanted = has_returned
+                || !std::mem::replace(&mut has_contact, true)
                 || context.node.links.get(node).is_some_and(|link| *link.address() != address);
             if is_wanted && !runs_apart_from(context, node, &address) {
                 context.node.links.meet(node, &address, &mut context.outboxes);

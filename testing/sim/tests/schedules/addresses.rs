@@ -252,6 +252,8 @@ fn a_disk_that_was_given_up_finds_a_peer_that_has_moved_while_the_map_cannot_cha
 fn a_disk_that_was_given_up_looks_for_a_peer_that_has_moved_although_it_hears_the_rest() {
     let mut cluster = being_refilled();
     cluster.discard_messages(|_, message| matches!(message, Message::RequestChanges(_)));
+    // The questions that 1 itself asks do not reach it.
+    cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (1, 2) && parcel.envelope.sender().is_none());
     cluster.swap_disks(2);
     cluster.renumber(1);
     cluster.start(1);
@@ -261,6 +263,33 @@ fn a_disk_that_was_given_up_looks_for_a_peer_that_has_moved_although_it_hears_th
     cluster.crash(3);
     cluster.run_for(ms(3000));
     cluster.commit(1, &["k0"]);
+}
+
+/// `R18-lost-answerer`. 3 is dead, so only 1 itself can tell the disk that was given up where it has moved.
+#[test]
+fn a_node_at_a_new_address_makes_a_majority_with_a_disk_that_was_given_up() {
+    for versions in LAST_TWO {
+        let mut cluster = Script::with(Plan { versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(2000));
+        // So that the disk finds its anchor again.
+        cluster.swap_machines(2);
+        cluster.back_up(2);
+        cluster.swap_in_empty_disk(2);
+        cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::WantCopy(_))));
+        cluster.start(2);
+        cluster.run_until(|cluster| cluster.map().rejoin_right(NodeId(2)).is_some());
+        cluster.run_for(ms(200));
+        cluster.crash(3);
+        cluster.swap_disks(2);
+        cluster.swap_machines(2);
+        cluster.start(2);
+        cluster.renumber(1);
+        cluster.start(1);
+        assert!(serves(&mut cluster, 1), "at {versions:?}");
+        cluster.commit(1, &["k0"]);
+        cluster.finish();
+    }
 }
 
 const SPARE: u32 = OPERATOR + 1;

@@ -25,21 +25,34 @@ Each ran `tessera-sim run --seeds` on consecutive seeds. A seed takes about 0.5 
 | with the check of disputes | 5300000000 | 4,000 | | 0 |
 | | 5400000000 | 7,000 | | 0 |
 
-All seven demanded more than is promised, and the simulator was changed.
+One of the seven was a bug. The other six demanded more than is promised, and the simulator was changed. A second,
+model-run reader agreed with those two changes. The six have other schedules by now, so that reader went by other cases
+of the same kinds.
 
 | seeds | cause | now |
 |---|---|---|
-| 5100101572, a wrong read | With `strict-restarts` off, a rebooted old disk went on without its witness, which had just moved to a new address. A confirmed write was lost, as the promises allow with that setting. | Such runs have no new addresses beside a relapse. The same seed with the shipped settings keeps them. |
-| 5100101201, 5200004071, 5200700514 | A node moved, and so did every node in its `join`. The manual says to correct that list. | After the storm, a node is restarted if none of its seeds leads anywhere. The last of these seeds then passes. |
-| 5200400001, 5200400528, 5200500067 | An epilogue demanded progress while every twelfth read of a chunk still killed its node. | If the wait runs out, reads stop failing and it begins once more. All three then pass. |
+| 5100101572, a wrong read | With `strict-restarts` off, an old disk went on without its witness, which was up at a new address. | It is [fixed](bug-a-witness-at-a-new-address-is-taken-for-absent.md). |
+| 5100101201, 5200004071, 5200700514 | A node moved, and so did every node in its `join`. The manual says to correct that list. | After the storm, a node is restarted if none of its seeds leads anywhere. The last of these seeds then passed. A script in `addresses.rs` shows both the wait and its end. |
+| 5200400001, 5200400528, 5200500067 | An epilogue demanded progress while every twelfth read of a chunk still killed its node. | If the wait runs out, reads stop failing and it begins once more. All three then passed. |
+
+The second wait hides no lasting stop. About 2,000 seeds that were aimed at it needed it three times. One had chunks of one byte
+and 70 failed reads, and then ended. Two stayed stuck, which was
+[another bug](bug-a-moved-node-never-writes-to-a-returned-disk.md).
 
 Seed 4103201672 of `9552655c` passes at `f719f545`, where its schedule differs. It had the symptom and the flag of the second row, but was not traced on its own build.
 
 ## Mutants
 
-`tessera-mutants --quick --seeds 300` ran 841 mutants, in about 20 minutes on ten cores. **33 were not caught as they should be.** They have not been traced. Witnesses may mask many of them at version 9.
+In a run of all 841, 33 mutants escaped the tests that they named, and 19 of those survived 300 seeds and 856 scripts as
+well. All are now caught, and none was removed. Every script keeps its former cases and assertions.
 
-- Seeds catch these, but their named tests do not: `C4-intact-though-copied`, `Q3-commute-in-votes`, `R3-vote`, `R7-alone`, `R12-exceptions`, `R12-minority`, `R13-behind` and `copy-unverified`.
-- Neither their named tests nor 300 seeds catch these: `L-remote-read`, `Q4-replay-loads-early`, `Q5-trusts-copies`, `Q5-trusts-journal`, `R6-scan-unconfirmed`, `R14-scan-fence-lost`, `R14-unsubscribed`, `R18-moved-peer`, `W1-sums`, `W2-lapse`, `W2-lapse-answer`, `W2-replayed`, `W3-gives-way`, `W3-one-end`, `awaited-too-early`, `bug-highest-node`, `bug-void-scan`, `clock-drift`, `clock-old-samples`, `clock-stale`, `copy-window-floods`, `floor-names-no-time`, `hold-probe`, `lag-drops-blocks` and `time-unasked`.
+| why it escaped | now | mutants |
+|---|---|---|
+| At version 9, a second witness makes up for the rule in that story. | The story is also told at version 8, and with unverified writes. | `Q3-commute-in-votes`, `Q5-trusts-copies`, `Q5-trusts-journal`, `R6-scan-unconfirmed`, `R7-alone`, `R14-unsubscribed`, `W1-sums`, `awaited-too-early`, `copy-unverified` |
+| The story needs the rule only at an older version. | It is also told at version 8, or for the last of these at 7. | `L-remote-read`, `R12-exceptions`, `R12-minority`, `R13-behind`, `W2-lapse`, `W2-lapse-answer`, `W2-replayed`, `bug-void-scan` |
+| The story no longer came to the rule, or there was none. | A new script does. | `C4-intact-though-copied`, `Q4-replay-loads-early`, `R18-moved-peer`, `W3-gives-way`, `copy-window-floods`, `floor-names-no-time`, `lag-drops-blocks` |
+| The script was too mild. | It has more seeds, a longer delay or another assertion. | `R14-scan-fence-lost`, `W3-one-end`, `bug-highest-node`, `clock-drift` |
+| Another script catches it. | The mutant names that one. | `R3-vote`, `clock-old-samples`, `clock-stale`, `hold-probe`, `time-unasked` |
 
-Each of the 33 then met the 856 quickest scripts. These catch seven of the first eight, all but `C4-intact-though-copied`. They also catch `R6-scan-unconfirmed`, `W1-sums`, `clock-old-samples`, `clock-stale`, `hold-probe` and `time-unasked`. The other 19 survive all that was tried.
+No named test shows that the rules of the second row are needed at version 9. `hold-probe`, `copy-unverified`, `R12-exceptions` and
+`R13-behind` are caught by scripts about other rules, so a change of timing may free them again.

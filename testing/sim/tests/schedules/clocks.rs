@@ -79,6 +79,19 @@ fn a_zone_whose_clocks_jump_together_has_one_vote_on_the_time() {
     cluster.finish();
 }
 
+/// `clock-alone`. Clocks that are ahead would also be refused for want of a recount.
+#[test]
+fn a_zone_that_restarts_alone_does_not_believe_slow_clocks_either() {
+    let mut cluster = zoned(&[&[1, 4, 7]]);
+    cluster.commit(1, &["k0"]);
+    cluster.isolate(&[1, 4, 7]);
+    set_clocks(&mut cluster, [1, 4, 7], -1500);
+    restart(&mut cluster, &[1, 4, 7]);
+    cluster.commit(1, &["k0"]);
+    assert!(cluster.report(1).clock.is_none());
+    cluster.finish();
+}
+
 #[test]
 fn a_zone_that_restarts_alone_believes_no_clock_and_still_serves_its_own_range() {
     let mut cluster = zoned(&[&[1, 4, 7]]);

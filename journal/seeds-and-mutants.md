@@ -54,5 +54,8 @@ well. All are now caught, and none was removed. Every script keeps its former ca
 | The script was too mild. | It has more seeds, a longer delay or another assertion. | `R14-scan-fence-lost`, `W3-one-end`, `bug-highest-node`, `clock-drift` |
 | Another script catches it. | The mutant names that one. | `R3-vote`, `clock-old-samples`, `clock-stale`, `hold-probe`, `time-unasked` |
 
+A later run of all 850 found two more that survived. `R18-moved-peer` was masked by a new fix, and `clock-alone` by the recount of clocks
+that are ahead. Each has a script that catches it again.
+
 No named test shows that the rules of the second row are needed at version 9. `hold-probe`, `copy-unverified`, `R12-exceptions` and
 `R13-behind` are caught by scripts about other rules, so a change of timing may free them again.

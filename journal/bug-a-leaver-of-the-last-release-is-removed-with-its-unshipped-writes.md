@@ -10,4 +10,4 @@
 
 **Cost.** Such a command has a newer node read the archive's indexes. Below version 9 there are no notes of what each node owes, so an older gap makes it ask for `--force`. If [all nodes are old](bug-the-last-copies-are-given-up-while-the-upgraded-node-is-down.md), nobody can look: the removal warns, and the backup stops as it did under 0.8.0.
 
-**Test.** The script of this name, also with `STORY=stop`.
+**Test.** The script of this name, also with `STORY=stop`. Both show the gap on a build that takes every report for complete.

@@ -31,7 +31,7 @@ A node that missed a removal can be told by the removed node that a range is res
 Its quarantine then replaced its rows, and left its log. Writing the script for this showed it: the node shipped an empty slice over a committed write. Readers would stop at the difference if another holder had shipped those times, and otherwise never know.
 
 The log now goes as the rows do. A replica ships nothing in quarantine, and the copy that ends it voids what was logged (`C5-ships-in-quarantine`, `C5-false-log-kept`).
-Voiding at the quarantine's start is simpler, but a false alarm on all three holders would then leave a gap. A range that had left the node by then has no quarantine, so its log is void at once (`C5-false-log-of-a-former-range`).
+Voiding at the quarantine's start is simpler, but a false alarm on all three holders would then leave a gap. A range that had left the node by then has no quarantine, so its log is void at once (`C5-false-log-of-a-former-range`), [unless it had left earlier](bug-a-removal-voids-the-logs-that-it-counted-on.md).
 That mutant survived until the script added 100 epochs, so that the node takes the removal and the move in one map.
 
 An add that is replayed into a hole needed no new rule, since a replica with holes marks nothing. It now has a script (`C1-sums-in-holes`).

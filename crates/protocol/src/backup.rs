@@ -165,11 +165,22 @@ impl Backup {
 
 /// For a node that a removed one may have deceived. What it has logged of the ranges that it still holds goes as their quarantine does.
 pub(crate) fn void_former_ranges(context: &mut Context) {
-    let mut former = Vec::from_iter(context.map.archive().map(|_| Span::data()));
-    for range in held(context) {
-        former = former.iter().flat_map(|span| span.without(&range.span)).collect();
-    }
+    let former = not_held(context, Vec::from_iter(context.map.archive().map(|_| Span::data())));
     former.into_iter().for_each(|span| context.journal.void_log(span));
+}
+
+/// Whether the node held some clients' keys under that map, and holds them no more.
+pub(crate) fn has_lost_keys(context: &Context, before: &tessera_map::Map) -> bool {
+    let ranges = before.held_by(context.me).filter(|range| !range.is_system());
+    let changed = ranges.filter(|range| context.map.range(range.id) != Some(range));
+    !not_held(context, changed.map(|range| range.span.clone()).collect()).is_empty()
+}
+
+fn not_held(context: &Context, mut spans: Vec<Span>) -> Vec<Span> {
+    for range in held(context) {
+        spans = spans.iter().flat_map(|span| span.without(&range.span)).collect();
+    }
+    spans
 }
 
 pub(crate) fn cluster_time(context: &Context) -> Timestamp {

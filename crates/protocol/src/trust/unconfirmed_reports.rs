@@ -28,12 +28,33 @@ pub(crate) struct Reporter {
     #[serde(skip)]
     pub heard_at: Instant,
     /// The nodes of whose restarts it has told, each with the latest incarnation that is known without it.
+    /// Its own entry, which takes nothing back, says that no keys have left this node since it became a reporter.
     pub reports: BTreeMap<NodeId, u64>,
+}
+
+impl Reporter {
+    pub fn new(teller: NodeId, heard_at: Instant) -> Self {
+        Self { heard_at, reports: BTreeMap::from([(teller, u64::MAX)]) }
+    }
 }
 
 impl UnconfirmedReports {
     pub fn is_reporter(&self, node: NodeId) -> bool {
         self.reporters.contains_key(&node)
+    }
+
+    pub fn note_that_keys_have_left(&mut self) {
+        for (teller, reporter) in &mut self.reporters {
+            self.is_unsaved |= reporter.reports.remove(teller).is_some();
+        }
+    }
+
+    /// Those that may have spoken of keys which this node held then, and holds no more.
+    pub fn reporters_of_former_keys(&self) -> impl Iterator<Item = NodeId> {
+        self.reporters
+            .iter()
+            .filter(|(teller, it)| !it.reports.contains_key(teller))
+            .map(|(&teller, _)| teller)
     }
 }
 

@@ -7,6 +7,8 @@
 //! If it learns of a removal secret first, and a reporter is gone from the map, the removed node's key may have told it
 //! anything. Its replicas then go into quarantine (`replica/quarantine.rs`), and it takes back the restarts that it had
 //! from that node alone. All this only withholds what a network could lose, so a false alarm costs nothing but time.
+//!
+//! Ranges that have left it have no quarantine. If any has left since that reporter spoke, their log is void at once.
 
 use tessera_map::Range;
 use tessera_model::{Instant, NodeId};
@@ -35,9 +37,7 @@ impl Member {
         if let Some(reporter) = self.unconfirmed_reports.reporters.get_mut(&teller) {
             reporter.heard_at = now;
         } else if !self.was_in_touch(teller, now) {
-            self.unconfirmed_reports
-                .reporters
-                .insert(teller, Reporter { heard_at: now, ..Reporter::default() });
+            self.unconfirmed_reports.reporters.insert(teller, Reporter::new(teller, now));
             (self.unconfirmed_reports.noted_at, self.unconfirmed_reports.is_unsaved) = (now, true);
         }
     }

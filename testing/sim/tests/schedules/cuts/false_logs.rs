@@ -117,3 +117,38 @@ fn a_deceived_node_ships_nothing_false_wherever_a_crash_falls_as_it_learns_the_t
         assert_eq!(cluster.archive_gaps(), []);
     }
 }
+
+/// `C5-former-ranges-always-void`. The range had left 1 before that lost touch, so nothing that 3 told it can be in its log.
+#[test]
+fn a_removal_spares_what_a_node_had_logged_before_it_heard_from_the_removed_one_alone() {
+    for restarts in [0, 1, 2] {
+        let mut cluster = one_range();
+        cluster.run_for(FORGETTING);
+        cluster.take_archive_away(OUTAGE);
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(FORGETTING);
+        for (from, to) in [(1, 4), (2, 5), (3, 6)] {
+            move_range(&mut cluster, 1, from, to);
+        }
+        cluster.destroy(2);
+        cluster.stop(1);
+        restart(&mut cluster, &[4]);
+        cluster.run_for(ms(15_000));
+        let apart = cluster.isolate(&[1, 3]);
+        cluster.start(1);
+        cluster.run_for(ms(15_000));
+        for _ in 0..restarts {
+            restart(&mut cluster, &[1]);
+            cluster.run_for(FORGETTING);
+        }
+        cluster.destroy(3);
+        revoke(&mut cluster, 3);
+        cluster.lift(apart);
+        cluster.run_until(|cluster| cluster.node(1).map().unwrap().has_removed("m3"));
+        cluster.run_for(FORGETTING);
+        cluster.take_archive_away(Duration::ZERO);
+        catch_up(&mut cluster);
+        cluster.run_for(ms(20_000));
+        assert_eq!(cluster.archive_gaps(), [], "after {restarts} restarts");
+    }
+}

@@ -32,7 +32,7 @@ must("settings", "--autopilot", "paused")
 def place(names):
     held = next(it for it in status()["ranges"] if not it.get("system"))
     for old, new in zip(
-        sorted(set(held["replicas"]) - set(names)), sorted(set(names) - set(held["replicas"]))
+        sorted(set(held["replicas"]) - set(names)), sorted(set(names) - set(held["replicas"])), strict=False
     ):
         must("range", "move", held["id"], "--from", old, "--to", new)
 

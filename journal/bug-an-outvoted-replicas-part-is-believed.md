@@ -10,4 +10,4 @@
 
 **Cost.** Such a call may run out of time, and its client must ask again.
 
-**Tests.** Both schedules of `two_parts/outvoted.rs` fail without the fix. The seed draws another storm on later builds, so it could not be run with the fix.
+**Tests.** The first two schedules of `two_parts/outvoted.rs` fail without the fix. The seed draws another storm on later builds, so it could not be run with the fix.

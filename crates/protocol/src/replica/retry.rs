@@ -260,6 +260,7 @@ fn may_have_lost_its_delegate(context: &mut Context, group: &Group, record: &Rec
 
 fn renew_abstentions(context: &mut Context, group: &Group, id: ShareId, record: &mut Record) {
     let Some((_, work)) = record.pending_mut().filter(|(_, work)| work.ruling.is_none()) else { return };
+    work.siblings.drop_former_holders(context);
     for (generation, node) in work.siblings.drop_abstentions() {
         if generation != id.generation
             && !work.siblings.has_part(generation)

@@ -2,10 +2,6 @@
 
 use super::*;
 
-fn await_halt(cluster: &mut Script, machine: u32) {
-    cluster.run_until(|cluster| replica(cluster, machine).unwrap().condition == Condition::Disputed);
-}
-
 /// The payer's range is not the hub, and so applies nothing until the hub has believed one of its parts.
 #[test]
 fn two_replicas_that_differ_on_a_wide_attempt_halt_their_range() {
@@ -60,6 +56,25 @@ fn keeping_a_replica_that_was_outvoted_outvotes_the_other() {
     cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
     cluster.run_for(FORGETTING * 3);
     assert_balance(&cluster, &[1, 2], PAYER, "10");
+}
+
+/// An open bug. Only the replica that it outvotes has the lost rows, and that one gives none.
+#[test]
+#[should_panic(expected = "the range stays down")]
+fn a_replica_with_a_bad_block_can_be_kept() {
+    let mut cluster = with_a_wrong_balance_on(1);
+    cluster.expect_to_differ(2);
+    cluster.kill(3);
+    begin_to_pay(&mut cluster, 11, "k0/near", 50);
+    await_halt(&mut cluster, 2);
+    cluster.stop(2);
+    cluster.lose_keys(2, "k0/x", "k0/y");
+    cluster.start(2);
+    await_halt(&mut cluster, 2);
+    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+    cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
+    cluster.run_for(FORGETTING * 5);
+    assert_eq!(replica(&cluster, 2).unwrap().condition, Condition::Current, "the range stays down");
 }
 
 /// 1 and 2 differ on a sum, which 3 has forgotten in a restart. No page arrives until both have restarted too.

@@ -1,10 +1,19 @@
 //! W9: what a replica said before it was outvoted is not believed afterwards.
 
+use tessera_sim::RuleId;
+
 use super::*;
 
 /// Only the wrong part of 1 reaches the coordinator. 3 is behind, and outvotes 1 by its old row. Then 2 dies.
 fn outvote_during(call: fn(&mut Script) -> usize, restarts: bool) -> Option<Answer> {
-    let mut cluster = funded(unattended(&RANGES));
+    let (mut cluster, call) = outvote_by_an_old_row(unattended(&RANGES), call, restarts);
+    assert!(cluster.reply(call).is_none());
+    cluster.kill(2);
+    cluster.await_reply(call).ok()
+}
+
+fn outvote_by_an_old_row(cluster: Script, call: fn(&mut Script) -> usize, restarts: bool) -> (Script, usize) {
+    let mut cluster = funded(cluster);
     (1..=3).for_each(|machine| cluster.expect_to_differ(machine));
     cluster.kill(3);
     cluster.propose(OPERATOR, Change::Split(Key::new("k0/b")));
@@ -24,9 +33,7 @@ fn outvote_during(call: fn(&mut Script) -> usize, restarts: bool) -> Option<Answ
         cluster.start(3);
         cluster.run_for(ms(100));
     }
-    assert!(cluster.reply(call).is_none());
-    cluster.kill(2);
-    cluster.await_reply(call).ok()
+    (cluster, call)
 }
 
 #[test]
@@ -47,4 +54,86 @@ fn no_write_gets_the_verdict_of_a_replica_that_is_outvoted_meanwhile() {
             assert_eq!(Some(outcome.verdict), DECLINED);
         }
     }
+}
+
+fn cut_from_the_payee(cluster: &mut Script, machine: u32) -> RuleId {
+    cluster.discard_messages(move |parcel, message| {
+        parcel.from.0 == machine && RANGES[1].contains(&parcel.to.0) && matches!(message, Message::Share(..))
+    })
+}
+
+/// The payee's range has heard only the wrong replica, and does not hear it take that back.
+#[test]
+fn no_other_range_goes_by_a_replica_that_is_outvoted_meanwhile() {
+    let overdraft = |cluster: &mut Script| {
+        cut_from_the_payee(cluster, 2);
+        let call = begin_to_pay(cluster, 11, PAYEE, 50);
+        cluster.run_for(AT_ONCE);
+        cut_from_the_payee(cluster, 1);
+        call
+    };
+    for restarts in [false, true] {
+        let (mut cluster, _) = outvote_by_an_old_row(unattended_and_direct(&RANGES), overdraft, restarts);
+        cluster.kill(2);
+        cluster.run_for(FORGETTING * 3);
+        assert_balance(&cluster, RANGES[1], PAYEE, "0");
+        cluster.lift_all();
+        cluster.start(2);
+        cluster.run_for(FORGETTING * 5);
+        assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
+    }
+}
+
+/// 1 has a wrong balance. 7 is to replace 3, which is gone, and has a copy of this source that it cannot compare.
+fn overdraw_beside_a_learner(source: u32) -> (Script, RuleId) {
+    let mut cluster = funded(unattended_and_direct(&RANGES));
+    [1, 2, 7].into_iter().for_each(|machine| cluster.expect_to_differ(machine));
+    cluster.destroy(3);
+    cluster.plant(1, PAYER, Some("90"));
+    let checks = cluster.discard_messages(move |parcel, message| match message {
+        _ if ![1, 2, 7].contains(&parcel.to.0) => false,
+        Message::Range(_, ToRange::WantCopy(_)) => parcel.to.0 != source,
+        Message::Range(_, ToRange::WideChecks(_)) | Message::Share(_, ToShare::Found(_)) => true,
+        _ => parcel.from.0 == 7 && matches!(message, Message::Share(_, ToShare::PreAccept(_))),
+    });
+    cluster.begin_move(OPERATOR, 1, 3, 7);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    cluster.run_for(ms(100));
+    begin_to_pay(&mut cluster, 11, PAYEE, 50);
+    cluster.run_for(AT_ONCE);
+    (cluster, checks)
+}
+
+/// The restart costs 2 a part of its check, so keeping 7 outvotes it too. It takes its right word back before 1 does.
+#[test]
+fn a_word_that_is_taken_back_lets_nobody_go_by_another_outvoted_replica() {
+    let (mut cluster, checks) = overdraw_beside_a_learner(2);
+    cut_from_the_payee(&mut cluster, 7);
+    cluster.run_for(ms(600));
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.run_for(ms(100));
+    cluster.lift(checks);
+    await_halt(&mut cluster, 7);
+    cut_from_the_payee(&mut cluster, 1);
+    cluster.discard_messages(|_, message| asks_for_help(message));
+    cluster.overrule(7, Overrule::KeepRows(RangeId(1)));
+    cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 2);
+    assert_no_money_is_made(cluster);
+}
+
+/// The learner has told the payee's range what the wrong replica has, and is gone before it can take that back.
+#[test]
+fn the_word_of_a_replica_that_has_left_holds_up_no_other_range() {
+    let (mut cluster, checks) = overdraw_beside_a_learner(1);
+    cluster.run_for(ms(2500));
+    cut_from_the_payee(&mut cluster, 7);
+    let since = cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
+    cluster.propose(OPERATOR, Change::Cancel(RangeId(1), since));
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    cluster.lift(checks);
+    await_halt(&mut cluster, 2);
+    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+    cluster.run_for(FORGETTING * 5);
+    assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
 }

@@ -22,6 +22,16 @@ The new facts shifted the timing of `a_copy_ends_though_its_receiver_keeps_resta
 
 That costs one fact of roughly 80 bytes for each written key that was read, and up to 512 preimages for each holder in every checkpoint and every copy, a learner's too. Throughput was not measured. `a_credit_that_only_a_restarted_wrong_replica_has_applied_makes_no_money`, `preimages_that_are_kept_for_a_straggler_outlast_restarts` and `a_copy_of_a_copy_leaves_a_right_row_too` fail without it.
 
-**What is left.** The bug remains if 512 more writes follow before the source has forgotten the credit.
+**Fourth fix.** A source kept only its last 512 preimages, so the bug remained if more writes followed before the credit was forgotten. It now keeps one for every write that it remembers. When it first forgets without a second witness, each straggler's list takes all of them, since that straggler may have seconded any. That list ends at 131,072, because every checkpoint repeats it until the straggler is back.
 
-**Tests.** `fresh_writes.rs` in the schedules, with the mutants `W10-fresh-rows`, `W10-passed`, `W10-preimages` and `W10-missed-preimages`. Its expected failure shows what is left. `a_copy_leaves_a_fresh_value_of_the_same_version_unless_tallies_may_have_passed` tests the store. The script of this name passes, and so does its variation `KILL=1`.
+A higher limit would only have moved the bug. Holding answers back until the list had room would have tied the rate of writes to that of forgetting. Sending the list in pieces of the usual size made three schedules of slow copies fail, and one seed whose source kept restarting, since their pieces are tiny. So a piece now holds up to 512 of each list, as the only one did.
+
+That costs about 90 bytes of memory for each remembered write that read its key, which `record_bytes` does not count. Each checkpoint repeats them, and each copy begins with them, also when it goes on from a bookmark. `a_credit_among_many_more_unchecked_writes_makes_no_money` was an expected failure until then.
+
+The same bug also came [through a copy of a copy](bug-a-copy-of-a-copy-overwrites-the-last-right-balance.md), [a merge](bug-a-merge-drops-the-preimage-of-an-unchecked-credit.md), [credits that pass one another](bug-passing-credits-let-copies-overwrite-both-right-balances.md) and [a credit during the copy](bug-a-write-during-a-copy-overwrites-the-last-right-row.md).
+
+**What is left.** A wrong replica and its copy can go on writing for any time while the third is away. The third's list has only the first 512 of those writes. A full list would need a hash for each key of the range, and so a place in the store. Refusing every write that the list has no room for would end the promise that a range works with one replica down.
+
+An independent, model-run test of the fixes also found that the range halts after both stragglers have kept their right rows. The store decides which rows to keep, and does not tell the replica, so they count as second-hand (W6). An operator's `--keep` mends it.
+
+**Tests.** `fresh_writes.rs` in the schedules, with the mutants `W10-fresh-rows`, `W10-passed`, `W10-preimages` and `W10-missed-preimages`. Its expected failures show what is left. `a_copy_leaves_a_fresh_value_of_the_same_version_unless_tallies_may_have_passed` tests the store. The script of this name passes, and so does its variation `KILL=1`.

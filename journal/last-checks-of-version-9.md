@@ -9,5 +9,5 @@ These ran on `f719f545`, before the last fixes, on 32 cores with a load of 55 to
   It now cuts the asked node off from its peers. It passed three runs of three, and shows its bug if the retry is given `--earlier`, which does what the old command did.
   The 295 quickest passed twice more, and CI plays the 285 of them that need no other build.
 - **Upgrades.** `roll.py` passed from versions 7 and 8, at raised priority.
-- **Harsh seeds.** Of 4,000 with wrong rows, 9200600 and 9203741 ended with a wrong balance, and 9200997 and 9202548 stayed stuck. They were not traced.
+- **Harsh seeds.** Of 4,000 with wrong rows, 9200600 and 9203741 ended with a wrong balance, and 9200997 and 9202548 stayed stuck. They were traced later, to [a write during a copy](bug-a-write-during-a-copy-overwrites-the-last-right-row.md), [an outvoted replica's word](bug-another-range-goes-by-an-outvoted-replica.md) and [that of one which had left](bug-the-word-of-a-replica-that-has-left-holds-up-another-range.md).
 - **Mutants.** Once they built again, 33 of 841 escaped the tests that they name.

@@ -58,9 +58,9 @@ The cost in throughput, for transfers, reads, scans and moves, has not been meas
 
 | what | test |
 |---|---|
-| A source keeps only 512 preimages of the writes that it remembers, so [one unchecked credit](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) can still let two copies overwrite both right balances. | `a_credit_ahead_of_many_more_unchecked_writes_makes_no_money` |
+| A copy can overwrite the last right row after [tallies that have passed one another](bug-passing-credits-let-copies-overwrite-both-right-balances.md), or after [a write late in a long absence](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md). Two replicas that have kept an unchecked sum outvote nobody. | the expected failures of `fresh_writes.rs` |
 | The sums of quiet adds that pass one another have no check, and a slice is made by one replica. A wrong balance that never rests is archived until the hottest keys are compared. A second replica's hash of each slice would close that. Subtracting the adds that have passed a tally made this test pass, but not one whose adds pass others on a second key, so it was left out. | `the_sums_of_a_wrong_balance_that_never_rests_reach_no_slice` |
 | A lost row among keys that were deleted during a straggler's absence is [taken for deleted](bug-a-copy-takes-a-lost-row-for-deleted.md). | `a_copy_leaves_a_lost_row_among_many_that_were_deleted` |
 | A replica that is behind cannot be kept, although it may have the only right row. It lacks confirmed writes, so it would have to take a copy first and outvote its source afterwards. The alarm shows its value, for the operator to write. | `a_replica_that_is_behind_can_be_kept` |
 | A leaver marks nothing in its log while a new generation has no floor. In the archive's gap, two stuck attempts outlasted the learner's patience, the move ended 70 ms after they did, and no other log had that stretch. Marking up to the parents' fence was built, but two schedules passed without it too, so it was left out. The seed passes at `26ec1d02`, though no fix was aimed at it. About 160 more schedules of a move beside a stuck payment, with a late leaver and with lost rows or disks, showed no gap. | harsh seed 7104064, at `0743b525` |
-| Two of 4,000 storms end with a wrong balance, each after a disk was wiped or disowned. In the second an operator kept a second-hand replica. Neither cause is known. | harsh seeds 9200600 and 9203741, at `f719f545` |
+| [A halted range mends no bad block](bug-a-halted-range-mends-no-bad-block.md). | `a_replica_with_a_bad_block_can_be_kept` |

@@ -2,13 +2,16 @@
 //!
 //! One time would not do for a whole range. The floors of an idle range do not rise, and it may be merged with a busy one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Row, Span, Spans, Timestamp, Version};
+use tessera_model::{CellView, Key, Row, Span, Spans, Timestamp, Version};
 
 use crate::deletions::Deletions;
 use crate::disorder::Disorder;
+use crate::format::attempt::Effect;
+use crate::format::writes::{Write, Writes};
 use crate::preimages::Preimage;
 
 /// What a copy of the span must leave as its receiver has it.
@@ -23,6 +26,8 @@ pub struct Spared {
     pub disorder: Disorder,
     /// The source's, sorted.
     pub preimages: Arc<[Preimage]>,
+    /// For the seal: the keys that the source's remembered writes have read, with their latest versions.
+    pub last_writes: BTreeMap<Key, Version>,
 }
 
 /// What is staged where the source has a row.
@@ -34,8 +39,19 @@ pub enum Kept {
 impl Spared {
     /// Whether the source's row of this version may have to give way. Only then need the receiver's be read.
     pub fn may_override(&self, key: &[u8], theirs: Version) -> bool {
-        self.is_complete(key, theirs)
-            || self.own.cover(key) && !Preimage::of_key(&self.preimages, key, theirs).is_empty()
+        self.is_complete(key, theirs) || self.may_contradict(key, theirs)
+    }
+
+    /// Whether the source's row of this version rests on one that the receiver may have too.
+    fn may_contradict(&self, key: &[u8], theirs: Version) -> bool {
+        self.own.cover(key) && !Preimage::of_key(&self.preimages, key, theirs).is_empty()
+    }
+
+    /// What the receiver keeps if that one cannot have followed from its own.
+    fn contradict(&self, key: &[u8], theirs: Version, ours: &Row) -> Option<Row> {
+        let of_key = Preimage::of_key(&self.preimages, key, theirs);
+        Preimage::contradict(of_key, ours, self.deletions.latest(key))
+            .filter(|_| self.is_complete(key, ours.version))
     }
 
     pub fn choose(&self, key: &[u8], theirs: Version, ours: Option<Row>) -> Kept {
@@ -46,12 +62,32 @@ impl Spared {
         if ours.version == theirs {
             return Kept::Ours(Some(ours));
         }
-        Preimage::contradict(
-            Preimage::of_key(&self.preimages, key, theirs),
-            &ours,
-            self.deletions.latest(key),
-        )
-        .map_or(Kept::Theirs, |row| Kept::Ours(Some(row)))
+        self.contradict(key, theirs, &ours).map_or(Kept::Theirs, |row| Kept::Ours(Some(row)))
+    }
+
+    /// The source goes on writing during a copy, perhaps with no second witness, and the tail overwrites any row. But it
+    /// still remembers all writes that nobody has compared.
+    pub(crate) fn note_last_writes(&mut self, remembered: &[Effect]) {
+        for Write { cell, version, .. } in remembered.iter().flat_map(|effect| effect.writes.iter()) {
+            if let CellView::Value(key) = cell
+                && self.span.contains(key)
+                && self.may_contradict(key, version)
+            {
+                let last = self.last_writes.entry(Key::new(key)).or_insert(version);
+                *last = version.max(*last);
+            }
+        }
+    }
+
+    /// What must be laid over the tail. `load` gives the receiver's row.
+    pub fn over_the_tail<E>(&self, load: impl Fn(&[u8]) -> Result<Option<Row>, E>) -> Result<Vec<Writes>, E> {
+        let mut kept = Vec::new();
+        for (key, &theirs) in &self.last_writes {
+            if let Some(row) = load(key)?.and_then(|ours| self.contradict(key, theirs, &ours)) {
+                kept.push(Write::of(CellView::Value(key), Some(&row)).into());
+            }
+        }
+        Ok(kept)
     }
 
     /// Whether a row of the receiver with this version has all writes up to it.

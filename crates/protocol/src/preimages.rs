@@ -8,20 +8,22 @@ use std::sync::Arc;
 
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN};
 use serde::{Deserialize, Serialize};
-use tessera_model::{Key, NodeId, Row, Timestamp, Version};
+use tessera_model::{Key, NodeId, Row, Span, Timestamp, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::writes::sum;
 
-/// Of the latest writes, and again of the first that each straggler has missed.
+/// Of writes that are forgotten: of the latest, and again of the first that each straggler has missed.
 const PREIMAGES_MAX: usize = 512;
+/// Of all that are kept for a straggler, which every checkpoint repeats until it is back. That is seconds of a range's peak.
+const UNCHECKED_MAX: usize = 1 << 17;
 
 /// What a write has read of its own key, at a moment when the row had all earlier writes and no other.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Preimage {
     name: Key,
     write: Version,
-    /// The row's version, and the hash of its value.
+    /// The row's version, and the hash of its value. A tally that has come out of turn has its own version here.
     met: Option<(Version, u64)>,
     /// Set if the write was a tally.
     delta: Option<i64>,
@@ -30,6 +32,15 @@ pub struct Preimage {
 impl Preimage {
     pub(crate) fn new(key: &[u8], write: Version, met: Option<&Row>, delta: Option<i64>) -> Self {
         Self { name: name(key), write, met: met.map(digest), delta }
+    }
+
+    /// It shows nothing of the row, but a receiver that keeps its own must add it.
+    pub(crate) fn out_of_turn(key: &[u8], write: Version, delta: i64) -> Self {
+        Self { name: name(key), write, met: Some((write, 0)), delta: Some(delta) }
+    }
+
+    fn may_lie_in(&self, span: &Span) -> bool {
+        self.name.len() == SHA256_OUTPUT_LEN || span.contains(&self.name)
     }
 
     /// The key's part of a sorted list, as far as a row of this version rests on it.
@@ -49,7 +60,7 @@ impl Preimage {
         };
         let mut row = differs.then(|| ours.clone())?;
         for next in later {
-            let follows = next.met.is_none_or(|(version, _)| version <= row.version);
+            let follows = next.met.is_none_or(|(version, _)| version <= row.version || version == next.write);
             match next.delta.filter(|_| follows).and_then(|delta| sum(Some(&row), delta, next.write)) {
                 Some(sum) => row = sum,
                 None => break,
@@ -72,6 +83,7 @@ fn digest(row: &Row) -> (Version, u64) {
 /// tell what a write has replaced.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Preimages {
+    /// No write that is still remembered is left out, since any of them may be the one that nobody has compared.
     latest: VecDeque<Preimage>,
     missed: BTreeMap<NodeId, Vec<Preimage>>,
 }
@@ -82,10 +94,38 @@ impl Preimages {
     }
 
     pub fn push(&mut self, preimage: Preimage) {
-        if self.latest.len() == PREIMAGES_MAX {
-            self.latest.pop_front();
-        }
         self.latest.push_back(preimage);
+    }
+
+    /// Writes are about to be forgotten that no second witness has compared. The straggler may have seconded any that is
+    /// remembered, so it gets all from this time on, and no later ones. Returns false if it will get them anyway, or has.
+    pub fn keep_all_for(&mut self, straggler: NodeId, reached: Timestamp) -> bool {
+        let is_missed = |it: &&Preimage| it.write.at >= reached;
+        let kept = self.missed.get(&straggler).into_iter().flatten().filter(is_missed);
+        let all = kept.clone().chain(self.latest.iter().filter(is_missed));
+        let is_needed = kept.count() <= PREIMAGES_MAX && all.clone().count() > PREIMAGES_MAX;
+        if is_needed {
+            self.missed.insert(straggler, all.take(UNCHECKED_MAX).cloned().collect());
+        }
+        is_needed
+    }
+
+    /// One attempt that is stuck holds the time of [`Self::forget`] back, while later ones are forgotten.
+    /// `remembered` gives the times at which the others began.
+    pub fn trim(&mut self, remembered: impl Iterator<Item = Timestamp>) {
+        let mut older = self.latest.len().saturating_sub(PREIMAGES_MAX);
+        if older > 0 {
+            let mut remembered = Vec::from_iter(remembered);
+            remembered.sort();
+            self.latest.retain(|it| {
+                let is_recent = older == 0;
+                older = older.saturating_sub(1);
+                is_recent || remembered.binary_search(&it.write.attempt.time).is_ok()
+            });
+        }
+        if self.latest.capacity() > 8 * self.latest.len() {
+            self.latest.shrink_to(2 * self.latest.len());
+        }
     }
 
     /// Each fellow comes with the time before which it has every write.
@@ -103,16 +143,47 @@ impl Preimages {
             }
         }
         self.latest.drain(..count);
-        if self.latest.is_empty() {
-            self.latest.shrink_to_fit();
+    }
+
+    pub fn inherit(&mut self, former: &Self, span: &Span) {
+        let is_ours = |it: &&Preimage| it.may_lie_in(span);
+        self.latest.extend(former.latest.iter().filter(is_ours).cloned());
+        for (straggler, missed) in &former.missed {
+            let ours = self.missed.entry(*straggler).or_default();
+            ours.extend(missed.iter().filter(is_ours).cloned());
+            // Both halves of a split have those of long keys.
+            ours.sort();
+            ours.dedup();
         }
     }
 
-    pub fn inherit(&mut self, former: &Self) {
-        former.latest.iter().for_each(|it| self.push(it.clone()));
-        for (straggler, missed) in &former.missed {
-            let ours = self.missed.entry(*straggler).or_default();
-            ours.extend(missed.iter().take(PREIMAGES_MAX - ours.len()).cloned());
+    pub fn last(&self) -> Option<&Preimage> {
+        self.latest.back()
+    }
+
+    /// Those that have been noted since that one was the last.
+    pub fn since(&self, last: Option<&Preimage>) -> Self {
+        let first = self.latest.iter().rposition(|it| Some(it) == last).map_or(0, |index| index + 1);
+        Self { latest: self.latest.range(first..).cloned().collect(), ..Self::default() }
+    }
+
+    /// Each has a bounded stretch of every list. [`Self::append`] puts them together again.
+    pub fn parts(&self) -> impl Iterator<Item = Self> {
+        let longest = self.missed.values().map(Vec::len).fold(self.latest.len(), Ord::max);
+        (0..longest).step_by(PREIMAGES_MAX).map(|first| {
+            let stretch = |length: usize| first.min(length)..length.min(first + PREIMAGES_MAX);
+            let missed = self.missed.iter().map(|(&node, all)| (node, all[stretch(all.len())].to_vec()));
+            Self {
+                latest: self.latest.range(stretch(self.latest.len())).cloned().collect(),
+                missed: missed.collect(),
+            }
+        })
+    }
+
+    pub fn append(&mut self, part: Self) {
+        self.latest.extend(part.latest);
+        for (straggler, missed) in part.missed {
+            self.missed.entry(straggler).or_default().extend(missed);
         }
     }
 
@@ -124,5 +195,39 @@ impl Preimages {
 
     pub fn weight(&self) -> usize {
         size_of::<Preimage>() * (self.latest.len() + self.missed.values().map(Vec::len).sum::<usize>())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_model::AttemptId;
+
+    use super::*;
+
+    fn of_writes(count: usize) -> Preimages {
+        let mut preimages = Preimages::default();
+        for at in (0..count as u64).map(Timestamp) {
+            let write = Version { at, attempt: AttemptId { time: at, ..AttemptId::default() } };
+            preimages.push(Preimage::new(b"key", write, None, None));
+        }
+        preimages
+    }
+
+    #[test]
+    fn a_stuck_attempt_keeps_no_preimages_of_those_that_are_forgotten() {
+        let mut preimages = of_writes(10 * PREIMAGES_MAX);
+        preimages.trim([Timestamp(7)].into_iter());
+        assert_eq!((preimages.latest.len(), preimages.latest[0].write.at), (1 + PREIMAGES_MAX, Timestamp(7)));
+    }
+
+    #[test]
+    fn a_straggler_gets_the_unchecked_writes_once_and_they_arrive_whole() {
+        let (mut preimages, straggler) = (of_writes(UNCHECKED_MAX + 9), NodeId(2));
+        assert!(preimages.keep_all_for(straggler, Timestamp(1)));
+        assert!(!preimages.keep_all_for(straggler, Timestamp(1)));
+        assert_eq!(preimages.missed[&straggler].len(), UNCHECKED_MAX);
+        let mut arrived = Preimages::default();
+        preimages.parts().for_each(|part| arrived.append(part));
+        assert!(arrived.latest == preimages.latest && arrived.missed == preimages.missed);
     }
 }

@@ -1,6 +1,6 @@
 //! Staging this store's own rows where a copy must leave them as they are (W10).
 
-use tessera_model::{Cell, Key};
+use tessera_model::{Cell, Key, Row};
 use tessera_protocol::disk::{Kept, ReadId, Spared};
 
 use super::chunk::{self, StoredRow};
@@ -49,6 +49,17 @@ pub fn add_chunk(rows: &Rows, draft: &mut Draft, chunk: Option<&[u8]>, spared: &
     unstaged.try_for_each(|row| add_either(rows, draft, row, spared))
 }
 
+/// Adds the rows that lie beyond the last chunk, and those that the tail must not replace.
+pub fn add_rest(rows: &Rows, draft: &mut Draft, spared: &Spared) -> Result<(), Error> {
+    add_chunk(rows, draft, None, spared)?;
+    draft.add_tail(&spared.over_the_tail(|key| load(rows, key))?)
+}
+
+fn load(rows: &Rows, key: &[u8]) -> Result<Option<Row>, Error> {
+    let loaded = rows.steadily(|| read::load(rows, &[(ReadId(0), Cell::Value(Key::new(key)))]))?;
+    Ok(loaded.into_iter().next().and_then(|(_, row)| row))
+}
+
 type OwnedRow = (Vec<u8>, Vec<u8>);
 
 /// The first of this store's rows that the source lacks but has not deleted, or that are outcomes which it has otherwise.
@@ -92,8 +103,7 @@ fn add_either(rows: &Rows, draft: &mut Draft, theirs: StoredRow, spared: &Spared
     else {
         return draft.add_row(&rows.tables, theirs);
     };
-    let loaded = rows.steadily(|| read::load(rows, &[(ReadId(0), Cell::Value(Key::new(key)))]))?;
-    let ours = match spared.choose(key, row.version, loaded.into_iter().next().and_then(|(_, ours)| ours)) {
+    let ours = match spared.choose(key, row.version, load(rows, key)?) {
         Kept::Theirs => return draft.add_row(&rows.tables, theirs),
         Kept::Ours(None) => return Ok(()),
         Kept::Ours(Some(ours)) => ours,

@@ -25,13 +25,32 @@ impl Executor {
     ) {
         let slot = &context.slots[slot];
         let Cell::Value(key) = &slot.cell else { return };
-        if slot.queue.ahead(place, false).is_some() {
-            let more = self.disorder.addition(Some(key), write.at);
-            self.add_disorder(context, group, more);
-        } else if let Some(row) = slot.row().filter(|row| row.is_none_or(|row| row.version < write)) {
-            let preimage = Preimage::new(key, write, row, delta);
+        let passed =
+            slot.queue.first().map(|it| it.place).filter(|_| slot.queue.ahead(place, false).is_some());
+        // Until a tally has passed, the row is the one that the first in the queue would meet.
+        let (turn, delta_in_turn) = passed.map_or((write, delta), |first| (first, Some(0)));
+        let met = slot.row().filter(|row| row.is_none_or(|row| row.version < turn));
+        let in_turn = met.map(|row| Preimage::new(key, turn, row, delta_in_turn));
+        let out_of_turn = delta.filter(|_| passed.is_some() || met.is_none());
+        let out_of_turn = out_of_turn.map(|delta| Preimage::out_of_turn(key, write, delta));
+        let disorder = passed.and_then(|_| self.disorder.addition(Some(key), write.at));
+        self.add_disorder(context, group, disorder);
+        for preimage in in_turn.into_iter().chain(out_of_turn) {
             self.preimages.push(preimage.clone());
             journal(context, &Fact::Preimage(group.id(), preimage));
+        }
+    }
+
+    /// For a straggler that has every write before this time, if no second witness has compared what is being forgotten.
+    pub fn keep_preimages_for(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        straggler: NodeId,
+        reached: Timestamp,
+    ) {
+        if agreement::has_witnesses(&context.map) && self.preimages.keep_all_for(straggler, reached) {
+            journal(context, &Fact::Preimages(group.id(), Box::new(self.preimages.clone())));
         }
     }
 

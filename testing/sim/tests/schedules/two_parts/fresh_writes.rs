@@ -7,6 +7,11 @@ fn miss_a_split(cluster: &mut Script, key: &str) {
     cluster.run_for(FORGETTING * 3);
 }
 
+fn kill_and_start(cluster: &mut Script, machine: u32) {
+    cluster.kill(machine);
+    cluster.start(machine);
+}
+
 fn return_with_a_copy(cluster: &mut Script, machine: u32) {
     let copies = cluster.count(Event::CopyInstalled);
     cluster.start(machine);
@@ -14,8 +19,8 @@ fn return_with_a_copy(cluster: &mut Script, machine: u32) {
     assert!(cluster.count(Event::CopyInstalled) > copies);
 }
 
-/// 1 has a wrong row, and 3 is away. 2 seconds a credit, and is killed so long after the answer, before any checks are compared.
-fn credit_unchecked(wrong: Option<&str>, is_3_stale: bool, lifetime: Duration) -> Script {
+/// 1 has a wrong row, and 3 is away. It may have missed the row's last write.
+fn wrong_beside_a_straggler(wrong: Option<&str>, is_3_stale: bool) -> Script {
     let mut cluster = funded(unattended(&RANGES));
     (1..=3).for_each(|machine| cluster.expect_to_differ(machine));
     cluster.kill(3);
@@ -25,11 +30,26 @@ fn credit_unchecked(wrong: Option<&str>, is_3_stale: bool, lifetime: Duration) -
     }
     miss_a_split(&mut cluster, "k0/c");
     cluster.plant(1, PAYER, wrong);
+    cluster
+}
+
+fn credit(cluster: &mut Script, keys: impl IntoIterator<Item = String>) {
+    let credits = keys.into_iter().map(|key| Operation::QuietAdd(Key::new(key), 1));
+    let call = cluster.write(11, vec![], credits.collect());
+    assert_eq!(verdict(cluster, call), COMMITTED);
+}
+
+/// 2 seconds a credit, and is killed so long after the answer, before any checks are compared.
+fn credit_unchecked(wrong: Option<&str>, is_3_stale: bool, lifetime: Duration) -> Script {
+    credit_unchecked_among(0, wrong_beside_a_straggler(wrong, is_3_stale), lifetime)
+}
+
+fn credit_unchecked_among(others: u32, mut cluster: Script, lifetime: Duration) -> Script {
     let checks = cluster.discard_messages(|_, message| {
         matches!(message, Message::Range(_, ToRange::WideChecks(_) | ToRange::Progress(_)))
     });
-    let credit = cluster.write(11, vec![], vec![Operation::QuietAdd(Key::new(PAYER), 1)]);
-    assert_eq!(verdict(&mut cluster, credit), COMMITTED);
+    let named = |prefix| (0..others).map(move |number| format!("k0/{prefix}/{number}"));
+    credit(&mut cluster, named("ab").chain([PAYER.into()]).chain(named("ad")));
     cluster.run_for(lifetime);
     cluster.kill(2);
     cluster.run_for(ms(100));
@@ -37,10 +57,18 @@ fn credit_unchecked(wrong: Option<&str>, is_3_stale: bool, lifetime: Duration) -
     cluster
 }
 
+fn return_both_with_copies(cluster: &mut Script) {
+    return_with_a_copy(cluster, 3);
+    miss_a_split(cluster, "k0/b");
+    return_with_a_copy(cluster, 2);
+}
+
 fn assert_that_both_copies_leave_a_right_row(mut cluster: Script, on: &[u32]) {
-    return_with_a_copy(&mut cluster, 3);
-    miss_a_split(&mut cluster, "k0/b");
-    return_with_a_copy(&mut cluster, 2);
+    return_both_with_copies(&mut cluster);
+    assert_a_right_row_is_left(cluster, on);
+}
+
+fn assert_a_right_row_is_left(mut cluster: Script, on: &[u32]) {
     assert_ne!(pay(&mut cluster, 11, PAYEE, 50), COMMITTED, "no right row is left");
     assert_balance(&cluster, on, PAYER, "11");
     assert_no_money_is_made(cluster);
@@ -50,8 +78,7 @@ fn assert_that_both_copies_leave_a_right_row(mut cluster: Script, on: &[u32]) {
 fn a_copy_leaves_a_sum_that_was_never_compared_although_its_source_has_restarted() {
     for wrong in [Some("90"), None] {
         let mut cluster = credit_unchecked(wrong, false, ms(100));
-        cluster.kill(1);
-        cluster.start(1);
+        kill_and_start(&mut cluster, 1);
         assert_that_both_copies_leave_a_right_row(cluster, &[2]);
     }
 }
@@ -67,8 +94,7 @@ fn a_copy_adds_an_unchecked_credit_to_the_receivers_row_if_the_source_had_anothe
 #[test]
 fn a_credit_that_only_a_restarted_wrong_replica_has_applied_makes_no_money() {
     let mut cluster = credit_unchecked(Some("90"), false, ms(0));
-    cluster.kill(1);
-    cluster.start(1);
+    kill_and_start(&mut cluster, 1);
     assert_that_both_copies_leave_a_right_row(cluster, &[3]);
 }
 
@@ -79,11 +105,10 @@ fn preimages_that_are_kept_for_a_straggler_outlast_restarts() {
         let mut cluster = credit_unchecked(Some("90"), true, ms(0));
         return_with_a_copy(&mut cluster, 3);
         miss_a_split(&mut cluster, "k0/b");
-        credit_many_others(&mut cluster);
+        credit_many_others(&mut cluster, "k0/a");
         for _ in 0..restarts {
             cluster.run_for(FORGETTING);
-            cluster.kill(1);
-            cluster.start(1);
+            kill_and_start(&mut cluster, 1);
         }
         cluster.run_for(FORGETTING);
         cluster.kill(3);
@@ -100,8 +125,7 @@ fn a_copy_of_a_copy_leaves_a_right_row_too() {
         return_with_a_copy(&mut cluster, 3);
         miss_a_split(&mut cluster, "k0/b");
         if restarts {
-            cluster.kill(3);
-            cluster.start(3);
+            kill_and_start(&mut cluster, 3);
             cluster.run_for(FORGETTING);
         }
         cluster.kill(1);
@@ -133,28 +157,106 @@ fn a_copy_takes_no_key_for_another() {
     }
 }
 
-/// An open bug. A replica keeps the preimages of only so many writes that it has yet to forget.
+/// The credit has so many others on either side, which nobody has compared either.
 #[test]
-#[should_panic(expected = "no right row is left")]
-fn a_credit_ahead_of_many_more_unchecked_writes_makes_no_money() {
-    let mut cluster = funded(unattended(&RANGES));
-    (1..=3).for_each(|machine| cluster.expect_to_differ(machine));
-    cluster.kill(3);
-    miss_a_split(&mut cluster, "k0/c");
-    cluster.plant(1, PAYER, Some("90"));
-    let keys = [PAYER.to_string()].into_iter().chain((0..600).map(|number| format!("k0/ad/{number}")));
-    let credits = cluster.write(11, vec![], keys.map(|key| Operation::QuietAdd(Key::new(key), 1)).collect());
-    assert_eq!(verdict(&mut cluster, credits), COMMITTED);
-    cluster.kill(2);
-    assert_that_both_copies_leave_a_right_row(cluster, &[3]);
+fn a_credit_among_many_more_unchecked_writes_makes_no_money() {
+    for (is_3_stale, restarts) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut cluster =
+            credit_unchecked_among(600, wrong_beside_a_straggler(Some("90"), is_3_stale), ms(0));
+        (0..restarts).for_each(|_| kill_and_start(&mut cluster, 1));
+        return_with_a_copy(&mut cluster, 3);
+        if is_3_stale {
+            credit_many_others(&mut cluster, "k0/a");
+        }
+        miss_a_split(&mut cluster, "k0/b");
+        (0..restarts).for_each(|_| kill_and_start(&mut cluster, 1));
+        return_with_a_copy(&mut cluster, 2);
+        assert_a_right_row_is_left(cluster, if is_3_stale { &[2] } else { &[3] });
+    }
 }
 
-/// They are more than a replica keeps preimages of.
-fn credit_many_others(cluster: &mut Script) {
+#[test]
+fn a_merge_keeps_the_preimages_of_both_ranges() {
+    let mut cluster = credit_unchecked(Some("90"), true, ms(0));
+    return_with_a_copy(&mut cluster, 3);
+    miss_a_split(&mut cluster, "k0/ab");
+    credit_many_others(&mut cluster, "k0/a");
+    cluster.run_for(FORGETTING * 3);
+    cluster.propose(OPERATOR, cluster.merge_of(1));
+    cluster.run_for(FORGETTING * 3);
+    return_with_a_copy(&mut cluster, 2);
+    assert_a_right_row_is_left(cluster, &[2]);
+}
+
+/// 2 is gone, so 1 alone is believed while 3 copies it.
+#[test]
+fn a_credit_during_a_copy_leaves_the_receivers_right_row() {
+    let mut cluster = wrong_beside_a_straggler(Some("90"), false);
+    cluster.destroy(2);
+    cluster.hang_chunks(1, FORGETTING);
+    cluster.start(3);
+    cluster.run_until(|cluster| replica(cluster, 3).is_some_and(|it| it.copy.is_some()));
+    cluster.run_for(ms(50));
+    credit(&mut cluster, [PAYER.into()]);
+    credit_many_others(&mut cluster, "k0/b");
+    assert_eq!(cluster.count(Event::CopyInstalled), 0);
+    cluster.run_for(FORGETTING * 5);
+    assert_balance(&cluster, &[3], PAYER, "11");
+}
+
+/// A credit of 2 passes a debit of 1, so no check has their sums. 2 then stops.
+fn pass_unchecked(is_3_stale: bool) -> Script {
+    let mut cluster = wrong_beside_a_straggler(Some("90"), is_3_stale);
+    pay_slowly(&mut cluster, ms(100));
+    let passer = cluster.write(11, vec![], vec![Operation::QuietAdd(Key::new(PAYER), 2)]);
+    assert_eq!(verdict(&mut cluster, passer), COMMITTED);
+    cluster.run_for(ms(150));
+    assert!(cluster.count(Event::TallyPassed) > 0);
+    cluster.stop(2);
+    cluster
+}
+
+#[test]
+fn a_copy_adds_tallies_that_have_passed_one_another_to_the_receivers_row() {
+    assert_that_both_copies_leave_a_right_row(pass_unchecked(false), &[3]);
+}
+
+/// An open bug. 2 cannot tell whether its row lacks a tally that was passed, and 3 has none to compare.
+#[test]
+#[should_panic(expected = "no right row is left")]
+fn a_copy_leaves_a_row_whose_tallies_have_passed_one_another() {
+    assert_that_both_copies_leave_a_right_row(pass_unchecked(true), &[2]);
+}
+
+/// An open bug. Only 1 and its copy see the credit, and a source keeps only the first preimages that a straggler misses.
+#[test]
+#[should_panic(expected = "no right row is left")]
+fn a_copy_leaves_a_right_row_that_took_a_credit_late_in_a_long_absence() {
+    let mut cluster = wrong_beside_a_straggler(Some("90"), true);
+    cluster.kill(2);
+    return_with_a_copy(&mut cluster, 3);
+    credit_many_others(&mut cluster, "k0/a");
+    cluster.run_for(FORGETTING * 3);
+    credit(&mut cluster, [PAYER.into()]);
+    cluster.run_for(FORGETTING * 3);
+    miss_a_split(&mut cluster, "k0/b");
+    return_with_a_copy(&mut cluster, 2);
+    assert_a_right_row_is_left(cluster, &[2]);
+}
+
+/// An open bug. The rows that they have kept are later than what they had resolved, so they count as second-hand.
+#[test]
+#[should_panic(expected = "the range has halted")]
+fn two_replicas_that_have_kept_an_unchecked_sum_outvote_the_wrong_one() {
+    let mut cluster = credit_unchecked(Some("90"), false, ms(100));
+    return_both_with_copies(&mut cluster);
+    assert_eq!(pay(&mut cluster, 11, PAYEE, 50), DECLINED, "the range has halted");
+}
+
+/// They are more than a replica keeps preimages of, once it has forgotten them.
+fn credit_many_others(cluster: &mut Script, prefix: &str) {
     for batch in 0..6 {
-        let credit = |number| Operation::QuietAdd(Key::new(format!("k0/a/{batch}/{number}")), 1);
-        let call = cluster.write(11, vec![], (0..100).map(credit).collect());
-        assert_eq!(verdict(cluster, call), COMMITTED);
+        credit(cluster, (0..100).map(|number| format!("{prefix}/{batch}/{number}")));
     }
 }
 

@@ -7,7 +7,7 @@ use tessera_model::{CopyHash, CopyId, Instant, Key, NodeId, Row, Span, Timestamp
 use crate::context::{Context, Permit};
 use crate::disk::{BulkWork, Deletions, Disorder, OwnRows, Spared};
 use crate::format::attempt::Effect;
-use crate::format::message::{CopyRequest, History, ToRange};
+use crate::format::message::{CopyRequest, History, Piece, ToRange};
 use crate::preimages::Preimages;
 use crate::replica::catch_up::bookmark::Bookmarks;
 use crate::replica::catch_up::source::Odometer;
@@ -43,6 +43,8 @@ pub(super) struct IncomingCopy {
     pub is_secondhand: bool,
     pub resolved: OwnRows,
     pub preimages: Preimages,
+    /// Some of those are not yet in `spared`.
+    pub has_new_preimages: bool,
     /// What every chunk so far has left as it was.
     pub spared: Spared,
     /// Set once the copy is being sealed.
@@ -68,6 +70,7 @@ impl IncomingCopy {
             deletions: Deletions::unknown(),
             disorder: Disorder::unknown(),
             preimages: [].into(),
+            last_writes: BTreeMap::new(),
         };
         Self {
             id,
@@ -90,6 +93,7 @@ impl IncomingCopy {
             is_secondhand: false,
             resolved: OwnRows::default(),
             preimages: Preimages::default(),
+            has_new_preimages: false,
             spared,
             history: None,
             seal: None,
@@ -119,8 +123,17 @@ impl IncomingCopy {
     pub fn resume(&mut self, context: &mut Context, ours: Holdings) {
         self.bookmarks.iter_mut().for_each(Bookmarks::rewind);
         (self.chunk, self.remembered, self.received, self.received_before) = Default::default();
+        self.preimages = Preimages::default();
         self.request = CopyId(context.random.u64(..));
         self.ask(context, ours);
+    }
+
+    /// Call it before each piece. A run of preimages is sorted only once.
+    pub fn gather_preimages(&mut self, context: &Context, piece: &Piece) {
+        let is_one = matches!(piece, Piece::Preimages(_));
+        if std::mem::replace(&mut self.has_new_preimages, is_one) && !is_one {
+            self.spared.preimages = self.preimages.for_copy_to(context.me);
+        }
     }
 
     pub fn may_be_resumed(&self, context: &Context, ours: Holdings) -> bool {

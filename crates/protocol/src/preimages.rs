@@ -193,6 +193,33 @@ impl Preimages {
         BTreeSet::from_iter(all).into_iter().cloned().collect()
     }
 
+    /// Shortens the longest lists of forgotten writes until all of them together weigh no more than this. Each comes with
+    /// whether its replica remembers nothing. One that is idle after a split has no floor by which to forget its latest.
+    pub fn fit(mut all: Vec<(&mut Self, bool)>, bytes: usize) {
+        let mut lengths = Vec::from_iter(all.iter().flat_map(|(it, is_idle)| {
+            it.missed.values().map(Vec::len).chain(is_idle.then_some(it.latest.len()))
+        }));
+        lengths.sort_unstable();
+        let mut room = bytes / size_of::<Preimage>();
+        for (sharers, length) in (1..=lengths.len()).rev().zip(lengths) {
+            if length > room / sharers {
+                return all.iter_mut().for_each(|(it, is_idle)| it.shorten(room / sharers, *is_idle));
+            }
+            room -= length;
+        }
+    }
+
+    fn shorten(&mut self, length: usize, is_idle: bool) {
+        for missed in self.missed.values_mut() {
+            missed.truncate(length);
+            missed.shrink_to_fit();
+        }
+        if is_idle {
+            self.latest.drain(..self.latest.len().saturating_sub(length));
+            self.latest.shrink_to_fit();
+        }
+    }
+
     pub fn weight(&self) -> usize {
         size_of::<Preimage>() * (self.latest.len() + self.missed.values().map(Vec::len).sum::<usize>())
     }

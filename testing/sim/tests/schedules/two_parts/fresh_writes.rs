@@ -276,3 +276,35 @@ fn a_copy_brings_a_debit_that_another_has_passed() {
         assert_balance(&cluster, RANGES[0], PAYER, "7");
     }
 }
+
+/// No row is wrong. A start takes a checkpoint, which repeats what is kept for 3, and the next start replays that.
+fn replayed_beside_an_absent_node(checkpoint_bytes: usize, forgets_before_splits: bool) -> u64 {
+    let mut plan = unattended_plan(&RANGES);
+    plan.limits.checkpoint_bytes = checkpoint_bytes;
+    let mut cluster = Script::with(plan);
+    cluster.kill(3);
+    for prefix in (10..30).map(|number| format!("k0/{number}")) {
+        cluster.propose(OPERATOR, Change::Split(Key::new(&prefix)));
+        cluster.run_for(FORGETTING);
+        credit_many_others(&mut cluster, &prefix);
+        if forgets_before_splits {
+            cluster.run_until(|cluster| cluster.report(1).ranges.iter().all(|it| it.records == 0));
+        }
+    }
+    cluster.run_until(|cluster| cluster.report(1).ranges.iter().all(|it| it.records == 0));
+    let replayed = [(); 2].map(|()| {
+        cluster.run_for(FORGETTING);
+        kill_and_start(&mut cluster, 1);
+        cluster.replayed_bytes()
+    });
+    replayed[1] - replayed[0]
+}
+
+/// With a large budget, the same ranges keep far more.
+#[test]
+fn the_preimages_of_many_ranges_for_an_absent_node_leave_room_in_the_journal() {
+    for forgets in [true, false] {
+        let [small, large] = [1 << 20, 1 << 30].map(|bytes| replayed_beside_an_absent_node(bytes, forgets));
+        assert!(small < 400_000 && large > 600_000, "{small} and {large} bytes");
+    }
+}

@@ -126,6 +126,11 @@ fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
 
 /// `None` for a blank line.
 fn parse(line: &[u8], latest: Timestamp) -> Result<Option<(Key, Vec<u8>, Version)>> {
+    // To drop this line would drop the row that follows the zeros.
+    ensure!(
+        !(line.ends_with(b"\"}\n") && line.windows(2).any(|pair| pair == b"\0{")),
+        "an export was cut short, and another has written behind it; do not mend this file, but export all of it again"
+    );
     ensure!(line.len() <= LINE_BYTES_MAX, "it is longer than any row's");
     let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_end();
     if text.is_empty() {

@@ -11,37 +11,28 @@ use self::stream::Stream;
 
 const LINE_END: &[u8] = b"\"}\n";
 
-pub struct Output<'a> {
-    file: &'a File,
-    /// It is chosen at the first line, since that may leave a mark in the file.
-    writer: Option<Writer<'a>>,
-}
-
-enum Writer<'a> {
+pub enum Output<'a> {
     Claims(Claims<'a>),
     Stream(Stream<'a>),
 }
 
 impl<'a> Output<'a> {
     pub fn new(file: &'a File) -> Self {
-        Self { file, writer: None }
+        Claims::on(file).map_or_else(|| Self::Stream(Stream::new(file)), Self::Claims)
     }
 
     /// Takes all of a line but its end.
     pub fn push(&mut self, line: &str) -> io::Result<()> {
-        let choose =
-            || Claims::on(self.file).map_or_else(|| Writer::Stream(Stream::new(self.file)), Writer::Claims);
-        match self.writer.get_or_insert_with(choose) {
-            Writer::Claims(claims) => claims.push(line),
-            Writer::Stream(stream) => stream.push(line),
+        match self {
+            Self::Claims(claims) => claims.push(line),
+            Self::Stream(stream) => stream.push(line),
         }
     }
 
     pub fn finish(self) -> io::Result<()> {
-        match self.writer {
-            Some(Writer::Claims(claims)) => claims.finish(),
-            Some(Writer::Stream(stream)) => stream.finish(),
-            None => Ok(()),
+        match self {
+            Self::Claims(claims) => claims.finish(),
+            Self::Stream(stream) => stream.finish(),
         }
     }
 }

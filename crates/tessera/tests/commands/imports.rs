@@ -365,7 +365,28 @@ fn an_export_that_is_killed_is_not_made_good_by_others_that_share_its_file() {
         let left = place.export_by(&format!(
             "{opening}; (ulimit -c 0; ulimit -f 1500; rows --prefix 0); rows --prefix 1"
         ));
-        copy.import(&left).fails(2, "cut short");
+        copy.import(&left).fails(2, "cut short, and another has written behind it; do not mend");
+    }
+}
+
+/// An open bug. See the README.
+#[test]
+#[should_panic = "a row of the other export is gone"]
+fn the_unfinished_line_of_a_killed_export_can_be_dropped_from_a_shared_file() {
+    let (place, lines) = Place::with_short_rows(40_000);
+    let left =
+        place.export_by("exec >> file; (ulimit -c 0; ulimit -f 1500; rows --prefix 0); rows --prefix 1");
+    let kept = Vec::from_iter(left.lines().filter(|line| !line.contains('\0')));
+    assert!(kept.contains(&&*lines[10_000]), "a row of the other export is gone");
+}
+
+/// Some readers, such as jq, skip zeros.
+#[test]
+fn what_a_killed_export_leaves_in_a_file_is_refused_even_without_its_zeros() {
+    let ((place, _), copy) = (Place::with_short_rows(10_000), Place::new());
+    for opening in ["exec > file", "exec >> file"] {
+        let left = place.export_by(&format!("{opening}; ulimit -c 0; ulimit -f 1500; rows"));
+        copy.import(&left.replace('\0', "")).fails(2, "cut short");
     }
 }
 

@@ -1,18 +1,22 @@
 //! Output to a file, which other programs may be writing to as well.
 //!
-//! Each piece has whole lines, and first claims its place as zeros. It is written there only once the next piece has its
-//! place. So writers never meet, and the file has zeros until every export has ended well.
+//! Each piece has whole lines, and first claims its place with zeros and a mark. It is written there only once the next
+//! piece has its place. So writers never meet, and the file has an unfinished line until every export has ended well.
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl};
+use rustix::fs::{OFlags, fcntl_getfl, fstatfs};
 
 use super::LINE_END;
 
 const PIECE_BYTES: usize = 256 << 10;
+/// Ends a claim, since some readers skip zeros. Writing it makes a file longer, and never shorter.
+const MARK: u8 = b'{';
+/// Many of these file systems, such as mounted buckets, give up a file at the first write that is out of order.
+const FUSE_MAGIC: i128 = 0x6573_5546;
 
 pub struct Claims<'a> {
     target: Target<'a>,
@@ -30,15 +34,14 @@ enum Target<'a> {
 
 impl<'a> Claims<'a> {
     /// `None` if it can only be written in order.
-    pub fn on(mut file: &'a File) -> Option<Self> {
+    pub fn on(file: &'a File) -> Option<Self> {
         file.metadata().ok().filter(|it| it.is_file())?;
+        fstatfs(file).ok().filter(|it| i128::from(it.f_type) != FUSE_MAGIC)?;
         let target = if fcntl_getfl(file).ok()?.contains(OFlags::APPEND) {
             let path = format!("/proc/self/fd/{}", file.as_raw_fd());
             let open = |appends| File::options().write(true).append(appends).open(&path).ok();
             Target::Appended { appender: open(true)?, overwriter: open(false)? }
         } else {
-            let start = file.stream_position().ok()?;
-            grow(file, start, 1).ok()?;
             Target::Positioned(file)
         };
         Some(Self { target, lines: Vec::new(), claimed: None })
@@ -65,15 +68,18 @@ impl<'a> Claims<'a> {
 }
 
 impl Target<'_> {
-    /// Returns where the zeros begin.
+    /// Returns where the place begins.
     fn claim(&mut self, bytes: u64) -> io::Result<u64> {
         match self {
             Self::Positioned(file) => {
-                let start = file.seek(SeekFrom::Current(bytes as i64))? - bytes;
-                grow(file, start, bytes).map(|()| start)
+                let end = file.seek(SeekFrom::Current(bytes as i64))?;
+                let mark = |place| file.write_all_at(&[MARK], place);
+                // A file that cannot grow so far should still show that something is missing.
+                mark(end - 1).inspect_err(|_| _ = mark(end - bytes)).map(|()| end - bytes)
             }
             Self::Appended { appender, .. } => {
-                let zeros = vec![0; bytes as usize];
+                let mut zeros = vec![0; bytes as usize - 1];
+                zeros.push(MARK);
                 let written = appender.write(&zeros)?;
                 let start = appender.stream_position()?.saturating_sub(written as u64);
                 appender.write_all(&zeros[written..])?;
@@ -92,10 +98,4 @@ impl Target<'_> {
         };
         file.write_all_at(piece, place)
     }
-}
-
-/// Setting the length may cut off what another has just added, but not every file system can allocate.
-fn grow(file: &File, start: u64, bytes: u64) -> io::Result<()> {
-    _ = fallocate(file, FallocateFlags::empty(), start, bytes);
-    if file.metadata()?.len() < start + bytes { file.set_len(start + bytes) } else { Ok(()) }
 }

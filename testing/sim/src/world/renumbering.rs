@@ -41,13 +41,22 @@ impl World {
         self.count("fault", "renumbering", 1);
     }
 
-    /// The manual has the operator correct `join` everywhere. This one does so only where nothing in it leads anywhere.
+    /// The manual has the operator correct `join` everywhere. This one does so only where nothing in it leads anywhere,
+    /// and no peer can find the node by the map.
     pub fn correct_dead_seeds(&mut self) -> Checked {
         let answers = |seed: &Address| {
             self.running().any(|(id, _)| self.machines[id].address == *seed && !self.is_removed(id))
         };
-        let lost =
-            self.running().filter(|(_, process)| self.plan.renumbers && !process.seeds.iter().any(answers));
+        let is_listed = |id: MachineId| {
+            let machine = &self.machines[id];
+            self.monitor.newest.as_ref().zip(machine.node).is_some_and(|(map, node)| {
+                map.is_present(node)
+                    && map.member(node).is_some_and(|member| member.profile.peer_address == machine.address)
+            })
+        };
+        let lost = self.running().filter(|(id, process)| {
+            self.plan.renumbers && !is_listed(*id) && !process.seeds.iter().any(answers)
+        });
         for id in Vec::from_iter(lost.map(|(id, _)| id)) {
             self.count("fault", "seeds-corrected", 1);
             self.crash(id, false);

@@ -1187,3 +1187,9 @@ An independent, model-run reader, who wrote none of these changes, gave the verd
 | Java's expected failure for underscores became a case of the test that all clients pass | Stricter |
 | CI plays the quick stories of fixed bugs, and open bugs without a race must fail | Stricter |
 | `docs/promises.md` after the journaled preimages | No promise is weaker. One limit is narrower, and one is gone |
+| The scripts that now catch the escaped mutants | Stricter. Each keeps its former cases and assertions |
+| With `strict-restarts` off, only one machine is at an address that the map lacks while an old disk awaits its verdict | **Looser,** for the limit in promise 8. It holds back any second machine, and misses two that moved earlier |
+| After the storm, the simulator restarts a node none of whose seeds answers | **Looser** than its reason. As the reader asked, it now does so only if the map lacks the node's address, or its member is lost |
+| An epilogue's wait begins once more when failed reads end | **Looser** in time only. The former test demanded progress while faults went on |
+| `--suite any-rows-lost` excuses a stuck range, and new addresses wait for version 9 | As strict |
+| Any dispute without a planted row fails a run, and steadiness is checked after each turn | Stricter |

@@ -32,12 +32,17 @@ of the same kinds.
 | seeds | cause | now |
 |---|---|---|
 | 5100101572, a wrong read | With `strict-restarts` off, an old disk went on without its witness, which was up at a new address. | It is [fixed](bug-a-witness-at-a-new-address-is-taken-for-absent.md). |
-| 5100101201, 5200004071, 5200700514 | A node moved, and so did every node in its `join`. The manual says to correct that list. | After the storm, a node is restarted if none of its seeds leads anywhere. The last of these seeds then passed. A script in `addresses.rs` shows both the wait and its end. |
+| 5100101201, 5200004071, 5200700514 | A node moved, and so did every node in its `join`. The manual says to correct that list. | After the storm, a node is restarted if the map lacks its address and none of its seeds leads anywhere. The last of these seeds then passed. A script in `addresses.rs` shows both the wait and its end. |
 | 5200400001, 5200400528, 5200500067 | An epilogue demanded progress while every twelfth read of a chunk still killed its node. | If the wait runs out, reads stop failing and it begins once more. All three then passed. |
 
 The second wait hides no lasting stop. About 2,000 seeds that were aimed at it needed it three times. One had chunks of one byte
 and 70 failed reads, and then ended. Two stayed stuck, which was
 [another bug](bug-a-moved-node-never-writes-to-a-returned-disk.md).
+
+At `e526dff9`, 2 of the 1,500 seeds from 6200000000 failed with `--renumber`. One is
+[an open bug](bug-an-attempt-from-a-jump-of-all-clocks-is-not-forgotten.md). In 6200000798, all three nodes had moved, two had
+missed `finalize`, and their `join` lacked the third one's last address. They waited for good. The manual has that list corrected, which
+the simulator does only if none of it leads anywhere. That a correction ends this wait was not shown.
 
 Seed 4103201672 of `9552655c` passes at `f719f545`, where its schedule differs. It had the symptom and the flag of the second row, but was not traced on its own build.
 

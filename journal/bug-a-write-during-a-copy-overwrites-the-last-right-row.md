@@ -14,4 +14,6 @@ The payment of that seed was an overdraft, and would still be confirmed, because
 
 **Cost.** A straggler's copy is sealed later, by one read for each of those keys. A learner has no old rows, and reads none.
 
+`bookmarks-choke-the-copy-of-a-busy-range-beside-a-dead-node.py` ran on four cores of a busy machine. Without these changes its copy took 40 s, of which 7 had no commit. With them it took 44 and 48 s, of which 12 and 17 had none. All three runs fail that script. Their loads differed, so the cost is only roughly known.
+
 **Tests.** `a_credit_during_a_copy_leaves_the_receivers_right_row` and the script of this name fail without the fix. The seed draws another storm on later builds, so it could not be run with the fix.

@@ -41,6 +41,8 @@ The storms are those of `tessera-sim run --harsh-wrong-rows --without late-fence
 `right_copies.rs` checks the proofs, and excuses nothing unless a fault has destroyed a right copy. Its first use showed that three seeds which looked like the proofs were [a bug](bug-a-dispute-that-shows-nobody-right-is-let-go.md).
 In the stuck seeds, 7101284 and 7103432, the only right replica has a hole, and refuses to be kept. The gap is in 7104064. The wrong read, in 7101411, is [fixed](bug-an-outvoted-replicas-part-is-believed.md).
 
+Of 4,000 storms at `26ec1d02`, three failed on [bad blocks in a halted range](bug-a-halted-range-mends-no-bad-block.md), and in 9202661 the right replica was behind. After the fixes that followed, 2,000 storms from 9,300,000 on had no wrong answer that the proofs do not cover. Two stayed stuck, since the replica to keep was behind.
+
 At cluster version 8, 150 seeds had the same digest as without the witnesses. Four later fixes hold at that version too: those for passive replicas, for unread rows, and two for outvoted rows.
 
 ## Cost

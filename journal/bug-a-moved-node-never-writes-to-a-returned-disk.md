@@ -19,4 +19,4 @@ the disk as it would have if the member had written first. No form changes, and 
 was not examined, so only a member that is present writes.
 
 **Test.** `a_node_at_a_new_address_makes_a_majority_with_a_disk_that_was_given_up` in `schedules/addresses.rs`, with the
-mutant `R18-lost-answerer`. Both seeds fail with that mutant, and pass without. It was not played on real processes.
+mutant `R18-lost-answerer`. Both seeds fail with that mutant, and pass without. The script of this name, from an independent, model-run test of the fix, shows the bug on real processes without it, and passed four runs of four with it.

@@ -30,5 +30,5 @@ be at such an address until the old disk has been judged. Without that rule, 1 o
 `--renumber --with ordeal,relapse --only crash,ordeal,relapse,partition` failed in this way, and with it none.
 
 **Tests.** In `schedules/addresses.rs`, `an_old_disk_meets_a_witness_at_a_new_address_without_strict_restarts_too` loses the
-write without the fix, and `a_peer_that_keeps_crashing_at_a_new_address_holds_up_no_start` guards the bound. Neither was
-played on real processes.
+write without the fix, and `a_peer_that_keeps_crashing_at_a_new_address_holds_up_no_start` guards the bound. An independent,
+model-run test of the fix then spent money twice on real processes of the build before it, with the script of this name, and in none of about 100 variants after it.

@@ -8,6 +8,6 @@
 
 **Fix.** A replica that knows a fellow to be outvoted abstains from no earlier attempt, whoever asks. Taking a word back is no longer an abstention, so an outvoted replica sends one as well, under the same rule. No form has changed.
 
-**Cost.** While the third replica is absent, such an attempt waits in the other range until the second has caught up.
+**Cost.** While the third replica is absent, such an attempt waits in the other range until the second has caught up. Each restart renews that for all earlier attempts, for as long as the closed dispute is saved.
 
 **Tests.** `no_other_range_goes_by_a_replica_that_is_outvoted_meanwhile` and `a_word_that_is_taken_back_lets_nobody_go_by_another_outvoted_replica` make money without the fix. The seed draws another storm on later builds, so it could not be run with the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Each replica kept 512 [preimages](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) for the absent node, and every checkpoint repeated them. No budget covered that.
 
-**Fix.** A checkpoint first shortens the longest lists, until all of the node's together fit into a quarter of `checkpoint_bytes`, which shrinks with the disk. A straggler's list keeps its oldest entries. No form has changed.
+**Fix.** A checkpoint first shortens the longest lists, until all of the node's together fit into a quarter of `checkpoint_bytes`, which shrinks with the disk. A straggler's list keeps its oldest entries, or after a split or merge those with the lowest keys. No form has changed.
 
 The first form of this passed the script, but not the schedule. A range that is idle after a split has no floor, and so kept its latest preimages for ever too. Those now share the budget.
 

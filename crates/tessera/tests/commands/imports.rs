@@ -380,13 +380,14 @@ fn the_unfinished_line_of_a_killed_export_can_be_dropped_from_a_shared_file() {
     assert!(kept.contains(&&*lines[10_000]), "a row of the other export is gone");
 }
 
-/// Some readers, such as jq, skip zeros.
+/// Some readers, such as jq, skip a line from its first zero on.
 #[test]
 fn what_a_killed_export_leaves_in_a_file_is_refused_even_without_its_zeros() {
     let ((place, _), copy) = (Place::with_short_rows(10_000), Place::new());
     for opening in ["exec > file", "exec >> file"] {
         let left = place.export_by(&format!("{opening}; ulimit -c 0; ulimit -f 1500; rows"));
         copy.import(&left.replace('\0', "")).fails(2, "cut short");
+        copy.import(left.split_once('\0').map_or(&left, |(read, _)| read)).fails(2, "cut short");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Output to a file, which other programs may be writing to as well.
 //!
-//! Each piece has whole lines, and first claims its place with zeros and a mark. It is written there only once the next
-//! piece has its place. So writers never meet, and the file has an unfinished line until every export has ended well.
+//! Each piece has whole lines, and first claims its place with zeros between two marks. It is written there only once the
+//! next piece has its place. So writers never meet, and the file has an unfinished line until every export has ended well.
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
@@ -13,7 +13,8 @@ use rustix::fs::{OFlags, fcntl_getfl, fstatfs};
 use super::LINE_END;
 
 const PIECE_BYTES: usize = 256 << 10;
-/// Ends a claim, since some readers skip zeros. Writing it makes a file longer, and never shorter.
+/// Begins and ends a claim, since some readers skip zeros and what follows them.
+/// Writing it makes a file longer, and never shorter.
 const MARK: u8 = b'{';
 /// Many of these file systems, such as mounted buckets, give up a file at the first write that is out of order.
 const FUSE_MAGIC: i128 = 0x6573_5546;
@@ -74,12 +75,11 @@ impl Target<'_> {
             Self::Positioned(file) => {
                 let end = file.seek(SeekFrom::Current(bytes as i64))?;
                 let mark = |place| file.write_all_at(&[MARK], place);
-                // A file that cannot grow so far should still show that something is missing.
-                mark(end - 1).inspect_err(|_| _ = mark(end - bytes)).map(|()| end - bytes)
+                mark(end - bytes).and_then(|()| mark(end - 1)).map(|()| end - bytes)
             }
             Self::Appended { appender, .. } => {
-                let mut zeros = vec![0; bytes as usize - 1];
-                zeros.push(MARK);
+                let mut zeros = vec![0; bytes as usize];
+                (zeros[0], zeros[bytes as usize - 1]) = (MARK, MARK);
                 let written = appender.write(&zeros)?;
                 let start = appender.stream_position()?.saturating_sub(written as u64);
                 appender.write_all(&zeros[written..])?;

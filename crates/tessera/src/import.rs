@@ -137,7 +137,8 @@ fn parse(line: &[u8], latest: Timestamp) -> Result<Option<(Key, Vec<u8>, Version
         return Ok(None);
     }
     let Line { key, value, version } = serde_json::from_slice(text).map_err(|error| {
-        let hint = if error.is_eof() || text.contains(&0) { ", as when an export was cut short" } else { "" };
+        let has_claim = text.contains(&0) || text.starts_with(b"{{");
+        let hint = if error.is_eof() || has_claim { ", as when an export was cut short" } else { "" };
         anyhow!(error.to_string().replace(" at line 1 ", " at ") + hint)
     })?;
     let key = checked_key("the key", &BASE64_STANDARD.decode(&*key).ok().context("the key is not base64")?)?;

@@ -1,5 +1,6 @@
 //! One task for each peer that has recently been sent something: it dials, writes, and dials again.
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use tessera_access::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::either::Either;
 use tracing::{error, info, warn};
 
@@ -92,7 +93,7 @@ async fn dial<R: Recipient>(
 ) -> Result<(impl Stream + use<R>, Path, Newest, Option<Signer>), Break> {
     let stream = match connected {
         Some(stream) => stream,
-        None => tessera_access::dial(peer).await?,
+        None => keep_dialling(|| tessera_access::dial(peer)).await?,
     };
     let path = Path::of(&stream)?;
     stream.set_nodelay(true)?;
@@ -110,6 +111,27 @@ async fn dial<R: Recipient>(
     shared.gate.check_addressee(signer.as_ref())?;
     let newest = wire::greet(&mut stream, shared.gate.cluster(), shared.gate.version()).await?;
     Ok((stream, path, newest, signer))
+}
+
+/// TCP repeats an unanswered dial only after a second or two, and a peer whose machine has just booted would take this node
+/// for absent meanwhile. So short dials follow each other beside the first, as often as a peer that refuses is dialled.
+/// Only the first can fail, and it is kept, since a slow path or name server needs all its time.
+pub async fn keep_dialling<T, F: Future<Output = io::Result<T>>>(dial: impl Fn() -> F) -> io::Result<T> {
+    let beside = async {
+        sleep(BACKOFF_MAX).await;
+        loop {
+            let next = Instant::now() + BACKOFF_MAX;
+            match timeout_at(next, dial()).await {
+                Ok(Ok(stream)) => return stream,
+                _ => sleep_until(next).await,
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        first = dial() => first,
+        stream = beside => Ok(stream),
+    }
 }
 
 /// Writes messages as they come. Returns `Ok` when no packet has come for a long time. Other messages do not count,

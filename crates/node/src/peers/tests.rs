@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::future::pending;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -363,6 +364,40 @@ fn a_peer_that_dies_is_reported_and_reached_when_it_is_back() {
         heard = receiver.next();
     }
     assert_eq!(heard, Heard::Message("second".into()));
+}
+
+/// A dial that began while the machine was off is never answered, and the next ones are refused until the node listens.
+#[tokio::test(start_paused = true)]
+async fn a_peer_whose_machine_boots_during_a_dial_is_reached_at_once() {
+    for boots_at in (1..2400).step_by(50).map(Duration::from_millis) {
+        let (start, listens_at) = (Instant::now(), boots_at + Duration::from_millis(300));
+        let dial = async || match start.elapsed() {
+            now if now < boots_at => pending().await,
+            now if now < listens_at => Err(io::ErrorKind::ConnectionRefused.into()),
+            _ => Ok(()),
+        };
+        timeout(listens_at + Duration::from_millis(250), outgoing::keep_dialling(dial))
+            .await
+            .unwrap()
+            .unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_dial_ends_as_it_would_alone() {
+    for (millis, most_dials) in [(0, 1), (150, 1), (2500, 13)] {
+        for end in [Ok(()), Err(io::ErrorKind::ConnectionRefused)] {
+            let (start, takes, dials) = (Instant::now(), Duration::from_millis(millis), Cell::new(0));
+            let dial = async || {
+                dials.set(dials.get() + 1);
+                tokio::time::sleep(takes).await;
+                Ok(end?)
+            };
+            let ended = timeout(PATIENCE, outgoing::keep_dialling(dial)).await.unwrap();
+            assert_eq!((ended.map_err(|error| error.kind()), start.elapsed()), (end, takes));
+            assert!(dials.get() <= most_dials);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@
 
 **Cause.** A copy brought [preimages](bug-one-credit-before-a-stop-lets-copies-overwrite-both-right-balances.md) only at its start, and only its chunks were checked against them. A later write had none, and the tail overwrote any row.
 
-**Fix.** The source sends the later preimages just before the end. At the seal, the receiver's store reads its old rows of all keys that the source's remembered writes have read, and lays those that contradict over the tail. No form has changed.
+**Fix.** The source sends the later preimages just before the end. At the seal, the receiver's store reads its old rows of all keys that the source's remembered writes have read, and lays those that contradict over the tail. No form has changed. That left out [writes which the source forgets before the end](bug-a-pause-during-a-copy-loses-the-last-right-row.md).
 
 A first form read them through the replica's slots. The simulator refused that, since a replica that is unfilled must load no rows.
 

@@ -2,7 +2,7 @@
 //!
 //! One time would not do for a whole range. The floors of an idle range do not rise, and it may be merged with a busy one.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,6 @@ use tessera_model::{CellView, Key, Row, Span, Spans, Timestamp, Version};
 
 use crate::deletions::Deletions;
 use crate::disorder::Disorder;
-use crate::format::attempt::Effect;
 use crate::format::writes::{Write, Writes};
 use crate::preimages::Preimage;
 
@@ -26,8 +25,8 @@ pub struct Spared {
     pub disorder: Disorder,
     /// The source's, sorted.
     pub preimages: Arc<[Preimage]>,
-    /// For the seal: the keys that the source's remembered writes have read, with their latest versions.
-    pub last_writes: BTreeMap<Key, Version>,
+    /// For the seal: the keys with preimages, of those that the tail or the source's remembered writes have.
+    pub last_writes: BTreeSet<Key>,
 }
 
 /// What is staged where the source has a row.
@@ -65,16 +64,18 @@ impl Spared {
         self.contradict(key, theirs, &ours).map_or(Kept::Theirs, |row| Kept::Ours(Some(row)))
     }
 
-    /// The source goes on writing during a copy, perhaps with no second witness, and the tail overwrites any row. But it
-    /// still remembers all writes that nobody has compared.
-    pub(crate) fn note_last_writes(&mut self, remembered: &[Effect]) {
-        for Write { cell, version, .. } in remembered.iter().flat_map(|effect| effect.writes.iter()) {
-            if let CellView::Value(key) = cell
-                && self.span.contains(key)
-                && self.may_contradict(key, version)
-            {
-                let last = self.last_writes.entry(Key::new(key)).or_insert(version);
-                *last = version.max(*last);
+    /// The source goes on writing during a copy, perhaps with no second witness, and may forget those writes before the
+    /// end. The tail overwrites any row, so the store calls this for each of its values before [`Self::over_the_tail`].
+    pub fn note_write(&mut self, key: &[u8]) {
+        if self.span.contains(key) && self.may_contradict(key, latest()) {
+            self.last_writes.insert(Key::new(key));
+        }
+    }
+
+    pub fn note_writes<'a>(&mut self, all: impl IntoIterator<Item = &'a Writes>) {
+        for write in all.into_iter().flat_map(Writes::iter) {
+            if let CellView::Value(key) = write.cell {
+                self.note_write(key);
             }
         }
     }
@@ -82,8 +83,8 @@ impl Spared {
     /// What must be laid over the tail. `load` gives the receiver's row.
     pub fn over_the_tail<E>(&self, load: impl Fn(&[u8]) -> Result<Option<Row>, E>) -> Result<Vec<Writes>, E> {
         let mut kept = Vec::new();
-        for (key, &theirs) in &self.last_writes {
-            if let Some(row) = load(key)?.and_then(|ours| self.contradict(key, theirs, &ours)) {
+        for key in &self.last_writes {
+            if let Some(row) = load(key)?.and_then(|ours| self.contradict(key, latest(), &ours)) {
                 kept.push(Write::of(CellView::Value(key), Some(&row)).into());
             }
         }
@@ -105,6 +106,11 @@ impl Spared {
     pub fn spans(&self) -> Spans {
         self.own.within(&self.span).map(|(span, _)| span).filter(|span| !span.is_empty()).collect()
     }
+}
+
+/// At the end of a copy, the source's rows rest on all of its preimages.
+fn latest() -> Version {
+    Version { at: Timestamp::MAX, ..Version::default() }
 }
 
 /// The values in each span that were written before its time. The spans may overlap.

@@ -161,10 +161,15 @@ impl Preimages {
         self.latest.back()
     }
 
-    /// Those that have been noted since that one was the last.
-    pub fn since(&self, last: Option<&Preimage>) -> Self {
+    /// Those that have been noted since that one was the last, and the replica had every write before that time.
+    /// Some may be forgotten by now, and kept only for stragglers.
+    pub fn since(&self, last: Option<&Preimage>, reached: Timestamp) -> Self {
         let first = self.latest.iter().rposition(|it| Some(it) == last).map_or(0, |index| index + 1);
-        Self { latest: self.latest.range(first..).cloned().collect(), ..Self::default() }
+        let later = |all: &[Preimage]| all.iter().filter(|it| it.write.at >= reached).cloned().collect();
+        Self {
+            latest: self.latest.range(first..).cloned().collect(),
+            missed: self.missed.iter().map(|(&straggler, all)| (straggler, later(all))).collect(),
+        }
     }
 
     /// Each has a bounded stretch of every list. [`Self::append`] puts them together again.

@@ -204,6 +204,37 @@ fn a_credit_during_a_copy_leaves_the_receivers_right_row() {
     assert_balance(&cluster, &[3], PAYER, "11");
 }
 
+/// 2 has copied 1, and both forget the credit while 3 is paused. A preimage has only the hash of the second key.
+#[test]
+fn a_credit_that_is_forgotten_during_a_copy_leaves_the_receivers_row() {
+    for key in [PAYER.to_string(), format!("{PAYER}/{}", "x".repeat(100))] {
+        for is_wrong in [true, false] {
+            let mut cluster = funded(unattended(&RANGES));
+            cluster.kill(2);
+            let put = cluster.write(11, vec![], vec![Operation::Put(Key::new(&key), Value::new("10"))]);
+            assert_eq!(verdict(&mut cluster, put), COMMITTED);
+            miss_a_split(&mut cluster, "k0/c");
+            if is_wrong {
+                (1..=3).for_each(|machine| cluster.expect_to_differ(machine));
+                cluster.plant(1, &key, Some("90"));
+            }
+            cluster.kill(3);
+            return_with_a_copy(&mut cluster, 2);
+            miss_a_split(&mut cluster, "k0/b");
+
+            (1..=2).for_each(|source| cluster.hang_chunks(source, FORGETTING * 2));
+            cluster.start(3);
+            cluster.run_until(|cluster| replica(cluster, 3).is_some_and(|it| it.copy.is_some()));
+            cluster.run_for(ms(50));
+            cluster.pause(3, FORGETTING * 2);
+            credit(&mut cluster, [key.clone()]);
+            cluster.run_until(|cluster| (1..=2).all(|it| replica(cluster, it).unwrap().records == 0));
+            cluster.run_for(FORGETTING * 5);
+            assert_balance(&cluster, &[3], &key, "11");
+        }
+    }
+}
+
 /// A credit of 2 passes a debit of 1, so no check has their sums. 2 then stops.
 fn pass_unchecked(is_3_stale: bool) -> Script {
     let mut cluster = wrong_beside_a_straggler(Some("90"), is_3_stale);

@@ -1,6 +1,6 @@
 //! One copy on its way in: what has come of it, and how it is asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_model::{CopyHash, CopyId, Instant, Key, NodeId, Row, Span, Timestamp};
 
@@ -70,7 +70,7 @@ impl IncomingCopy {
             deletions: Deletions::unknown(),
             disorder: Disorder::unknown(),
             preimages: [].into(),
-            last_writes: BTreeMap::new(),
+            last_writes: BTreeSet::new(),
         };
         Self {
             id,

@@ -14,7 +14,7 @@ The same rule mends [exports side by side](bug-exports-side-by-side-tear-each-ot
 
 **What the fix broke at first.** An independent, model-run test found that claims of zeros alone were skipped by `jq`, which then took a stopped export for whole. And without `fallocate`, a claim set the file's length, which cut off the rows of other exports, at times unnoticed.
 A `{` at the claim's end mended the second, since writing it can only make the file longer. It was meant to mend the first too, but its test only removed the zeros, and another such test found that `jq` 1.6 also skips what follows them.
-So a claim now begins with a `{` as well. `jq` could still miss a kill that ends the very last write between two lines.
+So a claim now begins with a `{` as well. `jq` still misses a kill or a full disk that ends a write exactly between two lines, which `import` itself notices.
 
 **Not taken.** A closing line would be taken for a row by programs that follow the manual of release 0.8.0, and `import` must take lines from other programs, which have none. So a file that is cut between two lines cannot be recognised.
 Spaces that keep line ends off the pages' ends would give a resumed export another checksum.

@@ -8,7 +8,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from small_cluster import CONTROL, Cluster, need, payment, play, puts, until
+from small_cluster import CONTROL, Cluster, need, payment, play, until
 
 RIGHT, WRONG, PAYER, NEAR, FAR = 1_000_000, 9_000_000, "a/alice", "b/bob", "z/shop"
 

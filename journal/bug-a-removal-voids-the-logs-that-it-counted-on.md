@@ -11,6 +11,6 @@ Among 30 nodes it took only clean restarts and removals of other nodes, since on
 
 **Cost.** That must outlast a restart, and must work before `finalize`, so it has no stored form of its own. A new reporter gets an entry for itself among its reports, with the highest incarnation, and loses it when keys leave. Release 0.8.0 takes nothing back for such an entry, and a reporter that it has stored counts as before.
 
-**What remains.** If a range did leave meanwhile, true writes cannot be told from forged ones, and the log of all former ranges goes. The removal's check does not foresee that, and no alarm tells of it. An alarm for every void was not built, since each quarantine ends with one. `a-removal-voids-the-log-of-a-node-that-was-drained-while-down.py` shows the gap, and is expected to fail.
+**What remains.** If a range did leave meanwhile, true writes cannot be told from forged ones, and the log of all former ranges goes. No alarm tells of it. An alarm for every void was not built, since each quarantine ends with one. A removal [no longer counts on such a log](bug-a-removal-voids-the-log-of-a-node-that-was-drained-while-down.md).
 
 **Tests.** `a_removal_spares_what_a_node_had_logged_before_it_heard_from_the_removed_one_alone`, the script of this name, and `removals-erase-the-unshipped-writes-of-other-nodes.py`.

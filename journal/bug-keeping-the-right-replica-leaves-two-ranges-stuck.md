@@ -10,4 +10,6 @@ It showed in five runs of five where the wrong replica and its copy were both ou
 **Cause, by reading.** A replica that knows a fellow to be outvoted does not abstain, lest another range believe that fellow's word. Two outvoted replicas each know that of the other, and a restart renews it from any saved dispute.
 So the payee's range has one word and waits. The kept replica then cannot apply a later payment that the others have applied, and gives them no copy.
 
+**Ways out.** In the second story, starting the dead node on its disk ends the wait. In the first, `node disown` is refused, and an empty disk, `range move` and `check --replace` do not help. `node disown --force` and a restore were not tried.
+
 **Tests.** The script of this name and its twin `…-after-a-restart.py` are expected to fail.

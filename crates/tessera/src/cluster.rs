@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
+pub use self::currency::map_after_a_read;
 pub use self::keepers::Keepers;
 use crate::certificate;
 use crate::exit::{self, Exit};

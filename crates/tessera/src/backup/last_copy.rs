@@ -15,7 +15,8 @@ use tonic::Code;
 
 use super::health::failures;
 use crate::alarms::needing;
-use crate::cluster::{Cluster, Keepers, PATIENCE, ask, ask_each};
+use crate::certificate;
+use crate::cluster::{Cluster, Keepers, PATIENCE, ask, ask_each, map_after_a_read};
 use crate::exit::Exit;
 use crate::output::{note, some_of};
 
@@ -118,6 +119,9 @@ async fn risk_without(
             Err(_) => {}
         }
     }
+    if certificate::tls().is_some() {
+        drop_those_cut_off(&mut all, &cluster.map).await;
+    }
     let mut kept = kept_by(&all, logs, &cluster.map);
     if old_nodes > 0 {
         let Some(address) = readers.first() else {
@@ -149,18 +153,35 @@ async fn risk_without(
 fn kept_by(all: &[(NodeId, pb::FindWritesResponse)], logs: Logs, map: &Map) -> Regions {
     let mut secured = Regions::default();
     for (node, found) in all {
-        let held = map
-            .held_by(*node)
-            .map(|range| Region { span: range.span.clone(), times: Timestamp(0)..Timestamp::MAX });
         let logged = regions_of(&found.secured);
         let ignored =
-            if logs == Logs::OfHolders { logged.without(&held.collect()) } else { Regions::default() };
+            if logs == Logs::OfHolders { logged.without(&held_by(map, *node)) } else { Regions::default() };
         logged.without(&ignored).iter().for_each(|region| secured.add(&region));
     }
     let past = secured.iter().map(|Region { span, times }| Region { span, times: Timestamp(0)..times.end });
     let current = all.iter().map(|(_, found)| found).filter(|found| found.epoch >= map.epoch().0);
     let expected = regions_of(current.flat_map(|found| &found.expected)).without(&past.collect());
     secured.iter().chain(expected.iter()).collect()
+}
+
+/// Under TLS, a node that is cut off may void the logs of its former ranges when it hears of the removal.
+async fn drop_those_cut_off(all: &mut Vec<(NodeId, pb::FindWritesResponse)>, map: &Map) {
+    let former_holders = Vec::from_iter(
+        all.iter()
+            .filter(|(node, found)| !regions_of(&found.secured).without(&held_by(map, *node)).is_empty())
+            .filter_map(|(node, _)| map.member(*node)),
+    );
+    let addresses = former_holders.iter().map(|member| &member.profile.client_address);
+    for (member, answer) in former_holders.iter().zip(ask_each(addresses, PATIENCE, map_after_a_read).await) {
+        if answer.is_err() {
+            all.retain(|(node, _)| *node != member.id);
+        }
+    }
+}
+
+fn held_by(map: &Map, node: NodeId) -> Regions {
+    let region = |span: &Span| Region { span: span.clone(), times: Timestamp(0)..Timestamp::MAX };
+    map.held_by(node).map(|range| region(&range.span)).collect()
 }
 
 fn regions_of<'a>(regions: impl IntoIterator<Item = &'a pb::Region>) -> Regions {

@@ -142,7 +142,7 @@ struct Answer {
 }
 
 /// A comparison is the one read of the system range that every release offers.
-pub(super) async fn map_after_a_read(admin: &mut Admin) -> Result<Response<pb::StatusResponse>, Status> {
+pub async fn map_after_a_read(admin: &mut Admin) -> Result<Response<pb::StatusResponse>, Status> {
     let Span { start, end } = Span::only(&Span::system().start);
     let page =
         admin.compare(pb::CompareRequest { start: start.to_vec().into(), end: end.to_vec().into() }).await?;

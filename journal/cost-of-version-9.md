@@ -1,6 +1,6 @@
 # What version 9 costs
 
-`9552655c` is release 0.8.0, and `e953c4f3` has all the fixes since but two, which touch only copies and dials. They took turns on a machine with 32 AMD EPYC cores that ran nothing else, with six nodes and 40 million accounts.
+`9552655c` is release 0.8.0, and `e953c4f3` has all the fixes since but three, which touch only copies, dials and a command. They took turns on a machine with 32 AMD EPYC cores that ran nothing else, with six nodes and 40 million accounts.
 [The benchmarks](../docs/benchmarks.md#conditions) explain the figures. Each cell has three runs, in order, and times are in milliseconds.
 
     scripts/benchmark --brief --reuse --seconds 15 peak@105000 merchant@40000 closed-loop

@@ -1,6 +1,6 @@
 # Keeping the right replica leaves two ranges stuck
 
-**This bug is open.** It needs a wrong row, and costs availability only. [An earlier fix](bug-another-range-goes-by-an-outvoted-replica.md) brought it, and stays, because the bug before it made money.
+**This bug is fixed for two outvoted replicas, and open after a restart.** It needs a wrong row, and costs availability only. [An earlier fix](bug-another-range-goes-by-an-outvoted-replica.md) brought it, and stays, because the bug before it made money.
 
 **Found by** an independent, model-run test of that fix.
 
@@ -10,6 +10,10 @@ It showed in five runs of five where the wrong replica and its copy were both ou
 **Cause, by reading.** A replica that knows a fellow to be outvoted does not abstain, lest another range believe that fellow's word. Two outvoted replicas each know that of the other, and a restart renews it from any saved dispute.
 So the payee's range has one word and waits. The kept replica then cannot apply a later payment that the others have applied, and gives them no copy.
 
-**Ways out.** In the second story, starting the dead node on its disk ends the wait. In the first, `node disown` is refused, and an empty disk, `range move` and `check --replace` do not help. `node disown --force` and a restore were not tried.
+**Fix for two outvoted replicas.** The other range notes who has taken its word back. Once those are a quorum and every holder but one, no outvoted word is left, so it believes that one. Like an abstention, the note lasts only until it asks again. No form has changed.
 
-**Tests.** The script of this name and its twin `…-after-a-restart.py` are expected to fail.
+**Cost.** The kept replica is believed alone, as the operator has asked. If a wrong replica is absent, or a learner has not been outvoted, the ranges still wait.
+
+**What stays open.** After the restart, the payee's range sees one word taken back, one voter absent and one word that stands. That looks just like the case that made money. A replica would have to journal how far each dispute taints, which is a new stored form, and was not built. Starting the third replica on its disk frees both ranges. An empty disk does not, and `node disown` is refused.
+
+**Tests.** The script of this name and `the_replica_that_is_kept_is_believed_once_both_others_have_taken_their_words_back` fail without the fix. `one_of_two_wrong_replicas_takes_back_only_its_own_word` shows that one such word is not enough. The script `…-after-a-restart.py` is expected to fail.

@@ -4,7 +4,7 @@ a second payment there, and a third within its own range. The range halts, and t
 
 What must happen: n1 and n2 take copies, and the payments get verdicts (docs/troubleshooting.md, "Replicas differ").
 
-What happens: the payer's range stays down, and the payee's key stays in doubt.
+What the bug did: the payer's range stayed down, and the payee's key stayed in doubt.
 
 The cause: n1 and n2 each know a fellow to be outvoted, so neither abstains (`is_tainted` in `on_ask`), and the payee's range never
 believes n3 on the first payment. n3 therefore cannot apply the third, which n1 and n2 have applied, so it can give them no copy.

@@ -2,6 +2,7 @@
 
 use tessera_sim::RuleId;
 
+use super::secondhand::copy_1_to_3;
 use super::*;
 
 /// Only the wrong part of 1 reaches the coordinator. 3 is behind, and outvotes 1 by its old row. Then 2 dies.
@@ -136,4 +137,52 @@ fn the_word_of_a_replica_that_has_left_holds_up_no_other_range() {
     cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
     cluster.run_for(FORGETTING * 5);
     assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
+}
+
+/// 3 has copied the wrong balance of 1. Both apply the last payment, which on 2 waits for the payee's range to believe it.
+fn overdraw_on_two_replicas() -> Script {
+    let mut cluster = funded(unattended_and_direct(&RANGES));
+    cluster.plant(1, PAYER, Some("90"));
+    copy_1_to_3(&mut cluster, false);
+    assert_balance(&cluster, &[3], PAYER, "90");
+    // This changes no value. It tells the store's monitor that a repair may undo writes there.
+    cluster.plant(3, PAYER, Some("90"));
+    let pages = cluster.discard_messages(|parcel, message| parcel.to.0 <= 3 && is_evaluated(message));
+    cluster.start(2);
+    cluster.run_for(ms(500));
+    let (guards, operations) = payment(Operation::Add, PAYEE, 50);
+    cluster.write(11, guards, operations);
+    for payee in [PAYEE, "k0/a-near"] {
+        cluster.run_for(AT_ONCE);
+        begin_to_pay(&mut cluster, 11, payee, 6);
+    }
+    await_halt(&mut cluster, 2);
+    cluster.lift(pages);
+    cluster
+}
+
+#[test]
+fn the_replica_that_is_kept_is_believed_once_both_others_have_taken_their_words_back() {
+    let mut cluster = overdraw_on_two_replicas();
+    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+    cluster.run_for(FORGETTING * 5);
+    assert_balance(&cluster, RANGES[1], PAYEE, "6");
+    assert_balance(&cluster, RANGES[0], PAYER, "4");
+}
+
+#[test]
+fn one_of_two_wrong_replicas_takes_back_only_its_own_word() {
+    for (unheard, kept_is_heard) in [(1, true), (1, false), (3, true), (3, false)] {
+        let mut cluster = overdraw_on_two_replicas();
+        cut_from_the_payee(&mut cluster, unheard);
+        if !kept_is_heard {
+            cut_from_the_payee(&mut cluster, 2);
+        }
+        cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+        cluster.run_for(FORGETTING * 3);
+        assert_balance(&cluster, RANGES[1], PAYEE, "0");
+        cluster.lift_all();
+        cluster.run_for(FORGETTING * 5);
+        assert_balance(&cluster, RANGES[1], PAYEE, "6");
+    }
 }

@@ -12,8 +12,8 @@ So the payee's range has one word and waits. The kept replica then cannot apply 
 
 **Fix for two outvoted replicas.** The other range notes who has taken its word back. Once those are a quorum and every holder but one, no outvoted word is left, so it believes that one. Like an abstention, the note lasts only until it asks again. No form has changed.
 
-**Cost.** The kept replica is believed alone, as the operator has asked. If a wrong replica is absent, or a learner has not been outvoted, the ranges still wait.
+**Cost.** The kept replica is believed alone, as the operator has asked. If a wrong replica is absent, or a learner has not been outvoted, the ranges still wait, [even after it returns](bug-a-wrong-replica-that-is-away-leaves-two-ranges-stuck.md).
 
 **What stays open.** After the restart, the payee's range sees one word taken back, one voter absent and one word that stands. That looks just like the case that made money. A replica would have to journal how far each dispute taints, which is a new stored form, and was not built. Starting the third replica on its disk frees both ranges. An empty disk does not, and `node disown` is refused.
 
-**Tests.** The script of this name and `the_replica_that_is_kept_is_believed_once_both_others_have_taken_their_words_back` fail without the fix. `one_of_two_wrong_replicas_takes_back_only_its_own_word` shows that one such word is not enough. The script `…-after-a-restart.py` is expected to fail.
+**Tests.** The script of this name and `the_replica_that_is_kept_is_believed_once_both_others_have_taken_their_words_back` fail without the fix. `one_of_two_wrong_replicas_takes_back_only_its_own_word` was meant to show that one such word is not enough. By a second reading it does not, since the right part has arrived before its cut, so no test guards that condition. The script `…-after-a-restart.py` is expected to fail.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use tessera_map::{Address, Candidate, Map, Vacancy};
 use tessera_model::{Epoch, Instant, Now};
 
-use crate::backup::{FirstCopy, lacks_first_rows};
+use crate::context::report::Report;
+use crate::format::backup::{FirstCopy, lacks_first_rows};
 use crate::format::envelope::Contents;
 use crate::member::Member;
-use crate::report::Report;
 use crate::{Config, Envelope, Exit, Output, Overrule, Shelved};
 
 /// Founders to whom each passes the first map. One that gets none applies, and is given it then.

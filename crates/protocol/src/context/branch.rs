@@ -10,9 +10,9 @@ use tessera_model::NodeId;
 
 use super::{Context, Urgency};
 use crate::HashMap;
+use crate::context::journal::Offset;
+use crate::context::lanes::Shared;
 use crate::format::message::Messages;
-use crate::journal::Offset;
-use crate::lanes::Shared;
 
 type Change = Box<dyn FnOnce(&mut Context) + Send>;
 

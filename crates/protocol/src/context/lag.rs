@@ -6,10 +6,10 @@ use tessera_map::{ClusterVersion, Electorate};
 use tessera_model::NodeId;
 
 use super::Context;
-use crate::flow::Lag;
+use crate::context::gauges::Lag;
+use crate::context::peers::Liveness;
 use crate::format::attempt::Share;
 use crate::format::message::{Message, ToShare};
-use crate::peers::Liveness;
 
 impl Context {
     pub fn note_wait(&mut self, wait: Duration) {

@@ -5,14 +5,14 @@ use tessera_model::{Instant, NodeId, RangeId};
 
 use super::Context;
 use super::quotas::Quotas;
-use crate::disk::Headroom;
-use crate::flow::{LagGauge, RoundGauge};
+use crate::context::gauges::{LagGauge, RoundGauge};
+use crate::context::peers::Links;
+use crate::format::disk::Headroom;
 use crate::format::envelope::Plight;
 use crate::format::fact::Fact;
-use crate::peers::Links;
-use crate::trust::idle::{IdleStarts, Waiting};
-use crate::trust::incarnation::Chain;
-use crate::trust::token::TokenClaim;
+use crate::format::trust::idle::{IdleStarts, Waiting};
+use crate::format::trust::incarnation::Chain;
+use crate::format::trust::token::TokenClaim;
 
 pub(crate) struct NodeState {
     pub chain: Chain,

@@ -6,8 +6,8 @@
 use tessera_model::NodeId;
 
 use super::Context;
+use crate::context::peers::Window;
 use crate::format::message::Message;
-use crate::peers::Window;
 
 impl Context {
     /// If it is not, the peer is probed again in case the echo was lost.

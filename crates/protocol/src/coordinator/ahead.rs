@@ -10,7 +10,7 @@ use std::time::Duration;
 use tessera_model::Failure;
 
 use crate::Body;
-use crate::clock::Clock;
+use crate::context::clock::Clock;
 use crate::format::body::{Claim, Intent};
 
 /// How far ahead of the fastest clock a request id may be.

@@ -6,9 +6,9 @@
 use tessera_model::NodeId;
 
 use crate::context::Context;
-use crate::evaluate::Results;
 use crate::format::attempt::Part;
 use crate::format::message::ToProposer;
+use crate::format::results::Results;
 
 #[derive(Default)]
 pub(super) struct Forecast {

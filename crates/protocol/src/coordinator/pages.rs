@@ -10,10 +10,11 @@ use tessera_model::{AttemptId, OperationResult};
 use super::{Attempt, Coordinator};
 use crate::Limits;
 use crate::context::Context;
-use crate::evaluate::{ENTRIES_BYTES_MAX, Results, entry_bytes, results_bytes};
+use crate::context::report::Event;
+use crate::evaluate::{ENTRIES_BYTES_MAX, entry_bytes, results_bytes};
 use crate::format::attempt::Share;
 use crate::format::body::Action;
-use crate::report::Event;
+use crate::format::results::Results;
 
 /// The index of a share, and that of one of its scans among the request's operations.
 type Piece = (usize, u16);

@@ -15,10 +15,10 @@ use super::busy::keys_with;
 use super::shares::Shares;
 use super::{Attempt, Coordinator, new_attempt};
 use crate::context::Context;
+use crate::context::report::Event;
 use crate::format::body::Action;
 use crate::format::route::{Route, STAR_RIDERS_MAX};
 use crate::replica::Replicas;
-use crate::report::Event;
 use crate::{Body, CallId, evaluate};
 
 /// With its hub, a star then has no more ranges than delegates serve.

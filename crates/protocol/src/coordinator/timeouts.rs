@@ -6,9 +6,9 @@ use tessera_model::Failure;
 use super::Coordinator;
 use crate::CallId;
 use crate::context::Context;
+use crate::context::report::Event;
 use crate::flow::admission;
 use crate::replica::Replicas;
-use crate::report::Event;
 
 impl Coordinator {
     pub fn on_timer(&mut self, context: &mut Context, replicas: Option<&Replicas>, id: CallId) {

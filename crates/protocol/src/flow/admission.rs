@@ -19,9 +19,9 @@
 //! | | `appends` | the share appends to large values, and the node has many of those yet to write |
 //! | | `queues` | a queue stands still or is seconds deep, the attempt would lengthen a chain, or could not pass a tally that is stuck |
 //!
-//! What an attempt loads, computes and sends is known only after its votes, so `weight` and `scans` pace that.
+//! What an attempt loads, computes and sends is known only after its votes, so `context::burden` and `context::scans` pace that.
 //!
-//! None of it carries safety, since a slow network could do as much. Its times are in `timing/admission.rs`, and
+//! None of it carries safety, since a slow network could do as much. Its times are in `context/timing/admission.rs`, and
 //! its sizes in [`Limits`](crate::Limits). Before all this, a request waits in [lines](crate::flow) for room.
 
 mod appends;
@@ -33,14 +33,12 @@ mod queues;
 mod requests;
 mod scans;
 mod stalls;
-mod weight;
 
 pub(crate) use self::appends::Appends;
 pub(crate) use self::attempts::{Hold, check_attempt};
 pub(crate) use self::bulk::Reserve;
 pub(crate) use self::headroom::headroom_to_vote;
-pub(crate) use self::queues::{Latecomers, Served, insists, yields_to_tallies};
+pub(crate) use self::queues::{Latecomers, insists, yields_to_tallies};
 pub(crate) use self::requests::{Admission, Pass};
-pub(crate) use self::scans::{OpenScans, ScanQueue, scans_would_wait};
+pub(crate) use self::scans::scans_would_wait;
 pub(crate) use self::stalls::{has_stalled, is_attempt_stuck, is_overdue, patience_with_read};
-pub(crate) use self::weight::Burden;

@@ -20,8 +20,8 @@ use self::place::{Index, Place, PlaceView, places};
 use super::line::{Line, SWEEP_PERIOD, Waiting};
 use super::window::{Margin, Window};
 use crate::Body;
+use crate::context::report::{Event, Limit};
 use crate::context::{Context, Timer};
-use crate::report::{Event, Limit};
 
 /// A gate stands still once this share of the limit on requests has stalled there since its last answer.
 const STALLS_DIVISOR: usize = 32;

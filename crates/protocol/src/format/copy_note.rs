@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{NodeId, Span};
 
 use super::message::Bookmark;
-use crate::disk::OwnRows;
+use crate::format::disk::OwnRows;
 
 /// All that it takes to go on with the copy after a restart.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,12 +6,11 @@ use serde::{Deserialize, Serialize};
 use tessera_map::{Address, Candidate, Delta, Map, Refusal, Vacancy};
 use tessera_model::{ClusterId, Epoch, IncarnationId, NodeId, RangeId, Timestamp};
 
-use crate::disk::Headroom;
-use crate::flow::admission::ScanQueue;
+use crate::format::disk::Headroom;
 use crate::format::message::{Message, Messages, Packed, Sealed};
-use crate::trust::acknowledgement::{Acknowledgement, PacketStamp};
-use crate::trust::idle::Idleness;
-use crate::trust::incarnation::{Chain, LastSeen, Restarts};
+use crate::format::trust::acknowledgement::{Acknowledgement, PacketStamp};
+use crate::format::trust::idle::Idleness;
+use crate::format::trust::incarnation::{Chain, LastSeen, Restarts};
 
 /// All that one node has to say to another in one turn. Envelopes may be lost, repeated or
 /// reordered, but each such mishap costs a round trip, so a transport should keep their order.
@@ -220,4 +219,14 @@ impl Plight {
     pub(crate) fn bars_votes(self) -> bool {
         self != Self::Carried
     }
+}
+
+/// How many scans wait for a node's disk, by what that means for new ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum ScanQueue {
+    #[default]
+    Short,
+    /// Only a transaction that writes may add to it.
+    Long,
+    Full,
 }

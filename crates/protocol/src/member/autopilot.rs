@@ -13,8 +13,8 @@ use tessera_map::{Change, Health, Labels, placement};
 use tessera_model::{Epoch, Instant, NodeId};
 
 use super::Member;
-use crate::disk::Survey;
-use crate::survey::{CapacityMeter, Surveyor};
+use crate::cluster::survey::{CapacityMeter, Surveyor};
+use crate::format::disk::Survey;
 
 /// Findings that wait for an epoch, and suspects that wait for a verdict. More are dropped.
 const FINDINGS_MAX: usize = 512;

@@ -5,7 +5,7 @@ use tessera_model::{Instant, NodeId};
 use super::Member;
 use crate::format::attempt::{Ballot, Share, ShareId};
 use crate::format::message::ToProposer;
-use crate::proposer::{Milestone, Proposer};
+use crate::order::proposer::{Milestone, Proposer};
 
 pub(super) struct Recovery {
     pub proposer: Proposer,

@@ -7,7 +7,7 @@
 use tessera_map::{Change, Refusal};
 use tessera_model::{Instant, NodeId, Ticket};
 
-use crate::amend::{Amender, Asker};
+use crate::cluster::amend::{Amender, Asker};
 use crate::context::{Context, Timer};
 use crate::format::envelope::Plight;
 

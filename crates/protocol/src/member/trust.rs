@@ -1,4 +1,4 @@
-//! How a member gathers and weighs the [evidence](crate::trust) against old disks, forked maps and removed nodes.
+//! How a member gathers and weighs the [evidence](crate::format::trust) against old disks, forked maps and removed nodes.
 
 mod clean_stop;
 pub(super) mod idle_starts;

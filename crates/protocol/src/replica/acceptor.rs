@@ -14,11 +14,11 @@ pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
 use super::records::Records;
 use crate::context::Context;
-use crate::floor::{Fence, Fences};
+use crate::context::journal::Journal;
 use crate::format::attempt::{Ballot, Decision, ShareId, Vote};
+use crate::format::floor::{Fence, Fences};
 use crate::format::message::{Notice, Stance};
-use crate::journal::Journal;
-use crate::trust::timestamp_cache::{PriorTimestamps, TimestampCache};
+use crate::format::trust::timestamp_cache::{PriorTimestamps, TimestampCache};
 
 /// What binds the replica beyond single attempts. What it has witnessed for single cells is in their slots.
 #[derive(Default)]

@@ -17,11 +17,11 @@ use tessera_model::{Epoch, Instant, NodeId};
 
 use super::catch_up::{CatchUp, Holdings};
 use super::group::Group;
+use crate::context::report::Obstacle;
 use crate::context::{Context, Task};
-use crate::floor::Floors;
 use crate::format::attempt::ShareId;
+use crate::format::floor::Floors;
 use crate::format::message::ToRange;
-use crate::report::Obstacle;
 
 /// This replica's part in the range's present step.
 pub(super) struct Stepper {

@@ -19,10 +19,10 @@ use super::group::Group;
 use super::records::{Record, Records};
 use super::streams::Streams;
 use crate::context::Context;
-use crate::floor::{Floor, Floors};
+use crate::context::report::Event;
 use crate::format::attempt::ShareId;
+use crate::format::floor::{Floor, Floors};
 use crate::format::message::Progress;
-use crate::report::Event;
 
 const EXCEPTIONS_MAX: usize = 1 << 16;
 

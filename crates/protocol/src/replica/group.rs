@@ -8,7 +8,7 @@ use tessera_map::{Electorate, Generation, Nodes, Range, Step};
 use tessera_model::{GenerationId, NodeId, RangeId};
 
 use crate::context::{Context, Urgency};
-use crate::disk::Headroom;
+use crate::format::disk::Headroom;
 use crate::format::message::{Message, Notice, ToRange};
 
 /// Every part reads it, and a new map replaces it whole.

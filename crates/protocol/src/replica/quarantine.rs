@@ -14,9 +14,9 @@ use tessera_model::{Instant, NodeId, Timestamp};
 
 use super::Replica;
 use super::catch_up::Holdings;
+use crate::context::journal::Fact;
 use crate::context::{Context, Urgency};
 use crate::format::message::{Message, Notice, Possible, Progress, ToRange};
-use crate::journal::Fact;
 
 pub(super) struct Quarantine {
     /// Above every attempt and floor that the replica had when it began.

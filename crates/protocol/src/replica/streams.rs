@@ -26,9 +26,9 @@ pub(super) use self::listener::Listener;
 use super::floors::FloorTracker;
 use super::group::Group;
 use crate::context::Context;
-use crate::floor::{Fence, Fences};
+use crate::context::report::Event;
+use crate::format::floor::{Fence, Fences};
 use crate::format::message::Notice;
-use crate::report::Event;
 
 /// A stream that is held up behind this many notices is cheaper to begin again.
 const NOTICES_MAX: usize = 1 << 20;

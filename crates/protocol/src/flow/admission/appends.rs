@@ -5,72 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_model::{GenerationId, Instant, NodeId};
+use tessera_model::NodeId;
 
-use crate::Timing;
 use crate::context::Context;
+use crate::context::burden::Cost;
+use crate::context::slots::{Footprint, Slots};
 use crate::format::attempt::{Share, ShareId};
 use crate::format::body::Action;
-use crate::slots::{Footprint, Slots};
 
-/// A store writes this in about a second. Whatever else needs one of the keys may have to wait as long.
-const RANGE_BYTES_MAX: usize = 64 << 20;
-/// For all ranges together. The one that asks counts twice, so a burst leaves some room for those that owe little.
-const NODE_BYTES_MAX: usize = 3 * RANGE_BYTES_MAX;
 /// A node votes for appends to so many values without knowing their sizes.
 const UNSIZED_MAX: usize = 64;
 /// Shares that write less are bounded well enough by their number.
 const COUNTED_BYTES_MIN: usize = 4 << 10;
-
-/// What the appends of a share will write.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Cost {
-    bytes: usize,
-    /// The values that were still being loaded.
-    unsized_values: usize,
-}
-
-/// The appends that a node's replicas have voted for, until they leave their queues or turn out to be stuck.
-#[derive(Default)]
-pub(crate) struct OwedAppends {
-    shares: BTreeMap<ShareId, (Cost, Instant)>,
-    total: Cost,
-    range_bytes: BTreeMap<GenerationId, usize>,
-    swept_at: Instant,
-}
-
-impl OwedAppends {
-    fn add(&mut self, id: ShareId, cost: Cost, now: Instant) {
-        self.remove(id);
-        self.shares.insert(id, (cost, now));
-        *self.range_bytes.entry(id.generation).or_default() += cost.bytes;
-        self.total.bytes += cost.bytes;
-        self.total.unsized_values += cost.unsized_values;
-    }
-
-    fn remove(&mut self, id: ShareId) {
-        let (cost, _) = self.shares.remove(&id).unwrap_or_default();
-        let left = self.range_bytes.remove(&id.generation).unwrap_or(0) - cost.bytes;
-        self.range_bytes.extend((left > 0).then_some((id.generation, left)));
-        self.total.bytes -= cost.bytes;
-        self.total.unsized_values -= cost.unsized_values;
-    }
-
-    fn has_room(&self, generation: GenerationId) -> bool {
-        let own = self.range_bytes.get(&generation).copied().unwrap_or(0);
-        own < RANGE_BYTES_MAX && own + self.total.bytes < NODE_BYTES_MAX
-    }
-
-    /// Call it while the node holds no attempt back. A share that is old then waits for something else, and costs the disk nothing.
-    pub fn drop_stuck(&mut self, now: Instant, timing: &Timing) {
-        if self.shares.is_empty() || now - self.swept_at < timing.tick() {
-            return;
-        }
-        self.swept_at = now;
-        let stuck = self.shares.iter().filter(|(_, (_, since))| now - *since >= timing.append_patience());
-        Vec::from_iter(stuck.map(|(&id, _)| id)).into_iter().for_each(|id| self.remove(id));
-    }
-}
 
 /// One replica's side of that.
 #[derive(Default)]

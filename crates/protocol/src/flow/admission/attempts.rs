@@ -5,9 +5,9 @@ use tessera_model::{Failure, Instant, NodeId, RangeId};
 
 use super::headroom;
 use crate::context::Context;
+use crate::context::report::Event;
 use crate::format::attempt::Share;
 use crate::format::message::{Message, ToRange};
-use crate::report::Event;
 
 /// Why an attempt does not begin.
 pub(crate) enum Hold {

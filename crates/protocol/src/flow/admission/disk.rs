@@ -1,7 +1,7 @@
 //! How far behind the node's own disk is, from the mildest degree to the worst, and what each degree stops.
 
 use crate::context::Context;
-use crate::disk::Headroom;
+use crate::format::disk::Headroom;
 
 impl Context {
     /// The disk is keeping up, so this node's replicas can be relied on for results.

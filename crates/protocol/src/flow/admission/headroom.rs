@@ -10,8 +10,8 @@ use tessera_model::{NodeId, RangeId};
 
 use super::attempts::call_on_holders;
 use crate::context::Context;
-use crate::disk::Headroom;
 use crate::format::attempt::Share;
+use crate::format::disk::Headroom;
 
 impl Context {
     /// As the peer last said. This node's own also counts what it has taken on since its disk was measured.

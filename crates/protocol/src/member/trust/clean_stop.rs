@@ -1,15 +1,15 @@
-//! Leaving a [token](crate::trust::token) at a clean stop, and using it up after the next start (R14).
+//! Leaving a [token](crate::format::trust::token) at a clean stop, and using it up after the next start (R14).
 
 use std::time::Duration;
 
 use tessera_map::ClusterVersion;
 
 use crate::context::Timer;
+use crate::context::journal::Fact;
 use crate::coordinator::Caller;
-use crate::disk::{Headroom, JournalWork};
-use crate::journal::Fact;
+use crate::format::disk::{Headroom, JournalWork};
+use crate::format::trust::token::User;
 use crate::member::Member;
-use crate::trust::token::User;
 
 impl Member {
     pub fn prepare_stop(&mut self) -> bool {

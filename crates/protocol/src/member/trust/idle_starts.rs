@@ -1,4 +1,4 @@
-//! Keeping a disk that lacks nothing but [idle starts](crate::trust::idle) (R14).
+//! Keeping a disk that lacks nothing but [idle starts](crate::format::trust::idle) (R14).
 //!
 //! Peers go by the numbers of incarnations. So the node starts again, with a number above those that it passes over.
 
@@ -7,11 +7,11 @@ use tessera_model::{NodeId, Position};
 
 use super::incarnations::is_remembered;
 use crate::Exit;
+use crate::context::journal::Fact;
 use crate::format::envelope::Packet;
-use crate::journal::Fact;
+use crate::format::trust::idle::Idleness;
+use crate::format::trust::incarnation::LastSeen;
 use crate::member::Member;
-use crate::trust::idle::Idleness;
-use crate::trust::incarnation::LastSeen;
 
 /// Other peers may have met so many further starts of the other disk.
 const MARGIN: u64 = 32;

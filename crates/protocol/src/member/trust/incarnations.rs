@@ -9,14 +9,16 @@ use tessera_model::{Instant, NodeId, Position};
 use super::idle_starts::PassedOver;
 use super::spared_ranges::Inquiry;
 use crate::context::Context;
+use crate::context::journal::Fact;
+use crate::context::peers::Session;
+use crate::context::report::Event;
 use crate::format::envelope::{Packet, Starts};
 use crate::format::message::Message;
-use crate::journal::Fact;
+use crate::format::trust::incarnation::{
+    Anchor, AnchorKey, Author, Chain, LastSeen, Restarts, Shelved, Trust,
+};
+use crate::format::trust::token::UsedTokens;
 use crate::member::Member;
-use crate::peers::Session;
-use crate::report::Event;
-use crate::trust::incarnation::{Anchor, AnchorKey, Author, Chain, LastSeen, Restarts, Shelved, Trust};
-use crate::trust::token::UsedTokens;
 use crate::{Exit, HashMap, Overrule};
 
 /// Beyond these, the oldest packets that are held are lost.

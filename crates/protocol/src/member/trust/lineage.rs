@@ -24,9 +24,9 @@ use tessera_model::{Epoch, Instant, NodeId, Position};
 pub(in crate::member) use self::lookup::{HashReads, Lookups};
 use crate::Limits;
 use crate::context::Link;
+use crate::context::journal::Fact;
 use crate::format::envelope::{Contents, Packet, RemovalSecrets};
 use crate::format::message::{Message, Packed};
-use crate::journal::Fact;
 use crate::member::Member;
 
 /// The newest, and all that a checkpoint may have. A peer with an older map of version 7 cannot be checked.

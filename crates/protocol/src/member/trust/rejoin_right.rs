@@ -8,8 +8,8 @@ use tessera_model::{Epoch, IncarnationId};
 
 use crate::Exit;
 use crate::context::Context;
+use crate::format::trust::incarnation::Shelved;
 use crate::member::Member;
-use crate::trust::incarnation::Shelved;
 
 #[derive(Default)]
 pub(crate) struct Shelf {

@@ -8,10 +8,10 @@
 use tessera_map::Nodes;
 use tessera_model::{Instant, NodeId};
 
+use crate::context::journal::Fact;
 use crate::format::envelope::Packet;
-use crate::journal::Fact;
+use crate::format::trust::incarnation::LastSeen;
 use crate::member::Member;
-use crate::trust::incarnation::LastSeen;
 
 #[derive(Default)]
 pub(in crate::member) struct Rollback {

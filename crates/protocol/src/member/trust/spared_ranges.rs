@@ -1,4 +1,4 @@
-//! Sparing the ranges of a disk that lacks only a [waiting start](crate::trust::idle) (R14).
+//! Sparing the ranges of a disk that lacks only a [waiting start](crate::format::trust::idle) (R14).
 //!
 //! A write is lost only in a range where both disks have gone on without their witnesses. The peer that shows a waiting
 //! start may be out of date, though. So before the node sets its disk aside, it gives its other peers a while to speak.

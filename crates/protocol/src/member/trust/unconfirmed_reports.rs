@@ -13,9 +13,9 @@
 use tessera_map::Range;
 use tessera_model::{Instant, NodeId};
 
-use crate::journal::Fact;
+use crate::context::journal::Fact;
+use crate::format::trust::unconfirmed_reports::{Reporter, UnconfirmedReports};
 use crate::member::Member;
-use crate::trust::unconfirmed_reports::{Reporter, UnconfirmedReports};
 
 /// Keeping track.
 impl Member {

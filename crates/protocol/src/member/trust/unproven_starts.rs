@@ -11,11 +11,11 @@ use tessera_model::NodeId;
 
 use super::incarnations::{Incarnations, is_remembered};
 use crate::context::Context;
+use crate::context::journal::Fact;
 use crate::format::envelope::Packet;
-use crate::journal::Fact;
+use crate::format::trust::incarnation::UnprovenStart;
+use crate::format::trust::unconfirmed_reports::UnconfirmedStarts;
 use crate::member::Member;
-use crate::trust::incarnation::UnprovenStart;
-use crate::trust::unconfirmed_reports::UnconfirmedStarts;
 
 impl Incarnations {
     /// Makes this incarnation an unproven start, after the one that it has `missed`, or else after its own last.

@@ -4,9 +4,9 @@ use tessera_model::{Position, Timestamp};
 
 use super::{Acceptor, Voter};
 use crate::context::Context;
-use crate::floor::Fences;
+use crate::context::journal::Fact;
 use crate::format::attempt::Decision;
-use crate::journal::Fact;
+use crate::format::floor::Fences;
 
 impl Acceptor {
     pub fn restore(&mut self, fences: Fences, votes_above: Timestamp) {

@@ -10,9 +10,9 @@ use tessera_map::ClusterVersion;
 use tessera_model::{CellView, Key, Timestamp};
 
 use super::Holdings;
-use crate::backup::Intact;
 use crate::context::Context;
 use crate::format::attempt::{Effect, ShareId};
+use crate::format::backup::Intact;
 use crate::format::message::History;
 use crate::replica::executor::Executor;
 

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::Holdings;
 use crate::context::{Context, Permit};
-use crate::disk::Writes;
-use crate::floor::Floors;
+use crate::format::disk::Writes;
+use crate::format::floor::Floors;
 use crate::format::message::{Bookmark, CopyRequest};
 
 #[derive(Default)]

@@ -11,8 +11,8 @@ use tessera_model::{Instant, NodeId};
 
 use super::Holdings;
 use crate::context::Context;
-use crate::disk::BlockId;
-use crate::floor::Floors;
+use crate::format::disk::BlockId;
+use crate::format::floor::Floors;
 use crate::format::message::Block;
 
 #[derive(Default)]

@@ -13,9 +13,9 @@ use tessera_map::{Health, Move, Nodes, Reason};
 use tessera_model::NodeId;
 
 use crate::context::Context;
+use crate::context::report::{Bottleneck, CopyProgress, Event};
 use crate::format::message::Pace;
 use crate::replica::group::Group;
-use crate::report::{Bottleneck, CopyProgress, Event};
 
 /// A source is slow if all its copies together get less than one part in this many of the rate limit.
 const SLOW_PARTS: u64 = 32;

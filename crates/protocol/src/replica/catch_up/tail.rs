@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tessera_model::{CellView, OVERHEAD_BYTES, Timestamp};
 
-use crate::disk::{Omission, Write, Writes};
+use crate::format::disk::{Omission, Write, Writes};
 use crate::format::message::Piece;
 
 /// Each chunk may leave out at least so many times its size.

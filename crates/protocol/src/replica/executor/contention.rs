@@ -2,7 +2,7 @@
 
 use super::{Execution, Executor};
 use crate::context::Context;
-use crate::slots::Slot;
+use crate::context::slots::Slot;
 
 impl Executor {
     /// Whether some attempt has to wait for another on one of this attempt's cells.

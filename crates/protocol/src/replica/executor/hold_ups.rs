@@ -15,10 +15,10 @@ use tessera_model::{Instant, Key, NodeId, Timestamp};
 use super::{Execution, Executor};
 use crate::Body;
 use crate::context::Context;
+use crate::context::report::Event;
 use crate::format::attempt::{Share, ShareId};
 use crate::format::message::{Message, ToProposer};
 use crate::replica::records::Records;
-use crate::report::Event;
 
 /// A vote that has been cast, and that its coordinator has yet to be told.
 pub(super) struct WithheldVote {
@@ -131,7 +131,7 @@ impl Executor {
         Self::key_held_up(context, share, execution, Timestamp::default()..late, stuck)
     }
 
-    /// A key on which some riders of a bundle that is lined up, but not all, [may be held up](crate::slots::Queue::may_hold_up).
+    /// A key on which some riders of a bundle that is lined up, but not all, [may be held up](crate::context::slots::Queue::may_hold_up).
     fn key_held_up(
         context: &Context,
         share: &Share,

@@ -1,11 +1,11 @@
-//! Timing what a committed attempt waits for, for its [trace](crate::trace).
+//! Timing what a committed attempt waits for, for its [trace](crate::context::trace).
 
 use std::time::Duration;
 
 use super::Execution;
 use crate::context::Context;
+use crate::context::trace::{Cause, HoldUp, Note};
 use crate::format::attempt::ShareId;
-use crate::trace::{Cause, HoldUp, Note};
 
 /// A wait that ends sooner after the commit is not mentioned.
 const HOLD_UP_MIN: Duration = Duration::from_millis(1);

@@ -11,10 +11,10 @@ use tessera_model::warm::{warm, warm_at};
 use tessera_model::{AttemptId, GenerationId, Timestamp, Verdict};
 
 use super::record::{Applied, Record};
-use crate::check::Check;
+use crate::context::journal::{Fact, Journal, Offset};
 use crate::format::attempt::{Decision, Effect, Ruling, ShareId};
+use crate::format::check::Check;
 use crate::format::message::Stance;
-use crate::journal::{Fact, Journal, Offset};
 use crate::replica::acceptor::{PlainVotes, Votes};
 
 /// A record that finished after this many later ones is not worth moving them for.

@@ -3,11 +3,11 @@
 use tessera_model::{GenerationId, Timestamp};
 
 use super::{Applied, Contradiction, Record, Records, Siblings, sibling_holders};
-use crate::check::Check;
+use crate::context::journal::Fact;
 use crate::context::{Context, Task};
 use crate::format::attempt::{Decision, Effect, Ruling, Share, ShareId, ShortEffect};
+use crate::format::check::Check;
 use crate::format::message::{Message, ToShare};
-use crate::journal::Fact;
 use crate::replica::floors::{Closed, FloorTracker};
 
 impl Records {

@@ -1,4 +1,4 @@
-//! What a replica does for an attempt that is [delegated](crate::delegation).
+//! What a replica does for an attempt that is [delegated](crate::order::delegation).
 //!
 //! It lies in the attempt's record, so that what a voter has said is taken back there if its disk is lost (R14).
 
@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tessera_map::{Electorate, Nodes};
 use tessera_model::{GenerationId, NodeId};
 
-use crate::delegation::Partners;
+use crate::format::delegates::Partners;
 
 /// A role only ever gives way to one further down.
 #[derive(Default)]

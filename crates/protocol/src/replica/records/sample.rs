@@ -3,7 +3,7 @@
 use tessera_model::{AttemptId, Key};
 
 use super::{Record, Records};
-use crate::journal::Journal;
+use crate::context::journal::Journal;
 
 impl Records {
     pub fn newest_attempt(&self) -> AttemptId {

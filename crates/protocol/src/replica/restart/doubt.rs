@@ -3,8 +3,8 @@
 use tessera_model::NodeId;
 
 use crate::context::Context;
+use crate::format::trust::incarnation::{Doubt, GivenUp, Trust};
 use crate::replica::group::Group;
-use crate::trust::incarnation::{Doubt, GivenUp, Trust};
 
 impl Doubt {
     /// A doubt about a disk that has the present map, on top of this one.

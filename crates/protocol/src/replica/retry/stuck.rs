@@ -9,10 +9,10 @@ use tessera_model::{GenerationId, Key, NodeId, RequestId};
 
 use super::{Evidence, is_orphan, lacks_certificate};
 use crate::context::Context;
+use crate::context::report::{Stuck, Wait};
 use crate::format::attempt::ShareId;
 use crate::format::body::Rider;
 use crate::replica::records::{Record, Records};
-use crate::report::{Stuck, Wait};
 
 const KEYS_MAX: usize = 8;
 /// Of keys and ids in one list. A thousand lone requests have fewer.

@@ -3,10 +3,10 @@
 use tessera_model::Position;
 
 use super::Replicas;
-use crate::backup::{FirstCopy, lacks_first_rows};
 use crate::context::Context;
-use crate::disk::BulkWork;
-use crate::journal::Fact;
+use crate::context::journal::Fact;
+use crate::format::backup::{FirstCopy, lacks_first_rows};
+use crate::format::disk::BulkWork;
 
 impl Replicas {
     /// Call it before the first checkpoint. A founder counts as filled, and would give others its lack of rows as a copy.

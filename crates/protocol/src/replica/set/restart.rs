@@ -5,9 +5,9 @@ use tessera_model::{NodeId, RangeId};
 
 use super::Replicas;
 use crate::context::Context;
+use crate::format::trust::incarnation::Trust;
 use crate::replica::Replica;
 use crate::replica::restart::goes_by_tokens;
-use crate::trust::incarnation::Trust;
 
 /// A halted range does not count against it, since the node goes on serving its others.
 fn has_started(replica: &Replica) -> bool {

@@ -6,9 +6,9 @@ use tessera_model::{GenerationId, RangeId};
 
 use super::{Replica, Replicas};
 use crate::context::Context;
-use crate::floor::Floors;
+use crate::context::report::Event;
+use crate::format::floor::Floors;
 use crate::format::message::Progress;
-use crate::report::Event;
 
 impl Replicas {
     pub fn expire_without_writes(&mut self, context: &mut Context) {

@@ -3,11 +3,11 @@
 use tessera_model::{AttemptId, NodeId};
 
 use crate::context::Context;
+use crate::context::report::Event;
 use crate::format::attempt::{Bar, Ruling, ShareId};
 use crate::format::message::Halt;
 use crate::replica::Replica;
 use crate::replica::retry::is_orphan;
-use crate::report::Event;
 
 impl Replica {
     pub(in crate::replica) fn halt_if_spoilt_since(&mut self, context: &mut Context, incarnation: u64) {

@@ -6,12 +6,12 @@
 use tessera_model::{CellView, Key, Value, Version};
 
 use crate::Evidence;
-use crate::check::Check;
 use crate::context::Context;
-use crate::dispute::Dispute;
+use crate::context::report::DisputedRow;
+use crate::format::check::Check;
+use crate::format::dispute::Dispute;
 use crate::format::message::{Message, ToShare};
 use crate::replica::Replica;
-use crate::report::DisputedRow;
 
 impl Replica {
     /// The dispute that its old rows might settle.

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use tessera_model::{Epoch, Instant, NodeId, Span};
 
-use crate::amend::{hash_in, hash_key};
+use crate::cluster::amend::{hash_in, hash_key};
 use crate::context::{Context, Reading};
-use crate::disk::{Page, ReadId, ScanBudget, ScanRead, StoreWork};
+use crate::format::disk::{Page, ReadId, ScanBudget, ScanRead, StoreWork};
 use crate::format::envelope::Packet;
 use crate::format::message::Message;
 use crate::member::trust::incarnations::is_remembered;

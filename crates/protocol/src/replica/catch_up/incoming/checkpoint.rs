@@ -9,7 +9,7 @@ use tessera_model::CopyId;
 
 use super::IncomingCopy;
 use crate::context::Context;
-use crate::disk::{BulkWork, CopyNote};
+use crate::format::disk::{BulkWork, CopyNote};
 use crate::replica::catch_up::bookmark::Bookmarks;
 use crate::replica::catch_up::{CatchUp, Holdings};
 

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessera_model::{CopyHash, CopyId, Instant, Key, NodeId, Row, Span, Timestamp};
 
 use crate::context::{Context, Permit};
-use crate::disk::{BulkWork, Deletions, Disorder, OwnRows, Spared};
 use crate::format::attempt::Effect;
+use crate::format::disk::{BulkWork, Deletions, Disorder, OwnRows, Spared};
 use crate::format::message::{CopyRequest, History, Piece, ToRange};
-use crate::preimages::Preimages;
+use crate::format::preimages::Preimages;
 use crate::replica::catch_up::bookmark::Bookmarks;
 use crate::replica::catch_up::source::Odometer;
 use crate::replica::catch_up::{Holdings, tallies};

@@ -4,12 +4,12 @@ use tessera_model::{GenerationId, NodeId};
 
 use super::{Answer, Recollection, decision_in, owes_vote, ruling_in, vote_of};
 use crate::context::Context;
-use crate::floor::Fence;
+use crate::context::report::Event;
 use crate::format::attempt::{Decision, Ruling, Share, ShareId, Vote};
+use crate::format::floor::Fence;
+use crate::format::trust::timestamp_cache::PriorTimestamps;
 use crate::replica::acceptor::{Acceptor, Voter};
 use crate::replica::group::Group;
-use crate::report::Event;
-use crate::trust::timestamp_cache::PriorTimestamps;
 
 impl Recollection {
     /// Whether a voter goes on without an answer that it would need, if its disk were old.

@@ -1,0 +1,10 @@
+//! What a node measures of its own delays.
+//!
+//! `lag` is how late a node is. Its packets say so, and gates, retries and probes go by it. `round` is how long votes usually
+//! take, and an attempt is late only compared with that.
+
+mod lag;
+mod round;
+
+pub(crate) use self::lag::{Lag, LagGauge};
+pub(crate) use self::round::RoundGauge;

@@ -1,0 +1,421 @@
+//! Facts on their way to the disk, and what waits for them.
+//!
+//! One rule covers R3: a message that reports durable state is held until everything journaled
+//! before it is synced, and held messages leave in the order they came. Edits wait likewise, so
+//! the store never gets ahead of the journal.
+
+mod branch;
+mod held;
+mod ring;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tessera_model::warm::warm;
+use tessera_model::{Instant, Position, codec};
+
+pub(crate) use self::held::Held;
+pub(crate) use self::ring::Offset;
+use self::ring::Ring;
+use crate::context::peers::Urgency;
+use crate::format::attempt::{Share, ShortEffect};
+use crate::format::disk::{JournalWork, StoreBatch, StoreEdit, Writes};
+use crate::format::fact::Entries;
+pub(crate) use crate::format::fact::{Durable, Fact};
+use crate::{Limits, Timing};
+
+/// The memory that one large batch may leave behind.
+const OPEN_CAPACITY_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    /// The facts of the open batch, and how many they are.
+    entries: Vec<u8>,
+    entry_count: usize,
+    open: Batch,
+    /// How much the last batch wrote to the store, and so the next one probably will.
+    writes_bytes: usize,
+    ring: Ring,
+    /// Of the forks in the ring and in the open batch, in order.
+    joints: VecDeque<branch::Joint>,
+    /// During a fork, if this is a lane's.
+    branch: Option<branch::Branch>,
+    last_checkpoint: Offset,
+    opened_at: Instant,
+    patience: Patience,
+    /// Someone is waiting for the open batch.
+    urgent: bool,
+    appended: Position,
+    synced: Position,
+    stored: Position,
+    unsynced: VecDeque<Batch>,
+    /// What is synced and has yet to be handed to the store.
+    ripe: Option<Batch>,
+    unstored: VecDeque<(Position, usize)>,
+    pending_bytes: usize,
+    total_bytes: u64,
+    grown_bytes: usize,
+    /// When the first copy since the last checkpoint was installed.
+    installed_at: Option<Instant>,
+    /// The last batch that voids some of the change log.
+    voided_in: Position,
+}
+
+/// How long the open batch waits for somebody to hurry it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Patience {
+    #[default]
+    Short,
+    /// Nothing waits for what it holds.
+    Long,
+    /// It holds nothing that would be missed.
+    Idle,
+}
+
+#[derive(Default)]
+struct Batch {
+    edits: Vec<StoreEdit>,
+    held: Held,
+    bytes: usize,
+    started_at: Instant,
+}
+
+impl Journal {
+    pub fn new(limits: &Limits) -> Self {
+        Self { ring: Ring::new(limits.ring_bytes()), ..Self::default() }
+    }
+
+    /// The node's journal, even if this is a branch of it.
+    #[inline]
+    fn trunk(&self) -> &Self {
+        self.branch.as_ref().map_or(self, |branch| &branch.trunk)
+    }
+
+    /// Whether there may be facts that are not yet on their way to the disk. A branch finds out when it joins.
+    fn is_open(&self) -> bool {
+        !self.entries.is_empty() || self.branch.is_some()
+    }
+
+    pub fn synced(&self) -> Position {
+        self.synced
+    }
+
+    /// Every edit up to here can be read from the store.
+    pub fn stored(&self) -> Position {
+        self.stored
+    }
+
+    /// Bytes that have yet to reach the store.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    /// Bytes since the start, those included.
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// Bytes since the last checkpoint.
+    pub fn grown_bytes(&self) -> usize {
+        self.grown_bytes
+    }
+
+    /// Counts bytes that were not written now, but are kept until the next checkpoint all the same.
+    pub fn grow(&mut self, bytes: usize) {
+        self.grown_bytes += bytes;
+    }
+
+    /// Counts afresh towards the next checkpoint, from these bytes.
+    pub fn restart_growth(&mut self, bytes: usize) {
+        (self.grown_bytes, self.installed_at) = (bytes, None);
+    }
+
+    pub fn note_install(&mut self, now: Instant) {
+        self.installed_at.get_or_insert(now);
+    }
+
+    pub fn installed_at(&self) -> Option<Instant> {
+        self.installed_at
+    }
+
+    pub fn void_log(&mut self, span: tessera_model::Span) {
+        self.voided_in = self.open_position();
+        self.edit(StoreEdit::Void(span));
+    }
+
+    pub fn is_voiding_the_log(&self) -> bool {
+        self.voided_in > self.stored
+    }
+
+    /// The batch that holds the last fact.
+    pub fn tip(&self) -> Position {
+        if self.entries.is_empty() { self.appended } else { self.appended.next() }
+    }
+
+    /// The batch that the next fact goes into.
+    pub fn open_position(&self) -> Position {
+        self.appended.next()
+    }
+
+    /// When the oldest batch that is not yet synced was handed to the disk.
+    pub fn syncing_since(&self) -> Option<Instant> {
+        self.trunk().unsynced.front().map(|batch| batch.started_at)
+    }
+
+    pub fn will_sync_soon(&self) -> bool {
+        self.is_open() && self.patience < Patience::Idle
+    }
+
+    /// When the open batch is cut, if nobody hurries it.
+    pub fn due_at(&self, timing: &Timing) -> Option<Instant> {
+        let patience = || match self.patience {
+            Patience::Short => timing.lazy_sync,
+            Patience::Long => timing.hold(),
+            Patience::Idle => timing.idle_sync(),
+        };
+        (!self.entries.is_empty()).then(|| self.opened_at + patience())
+    }
+
+    pub fn write(&mut self, now: Instant, fact: &Fact) -> Position {
+        let position = self.write_lazily(now, fact);
+        self.patience = Patience::Short;
+        position
+    }
+
+    /// For a large fact that follows each checkpoint, and so must not bring on the next.
+    pub fn repeat(&mut self, now: Instant, fact: &Fact) {
+        let grown_bytes = self.grown_bytes;
+        self.write(now, fact);
+        self.grown_bytes = grown_bytes;
+    }
+
+    /// For a fact that nothing waits for.
+    pub fn write_lazily(&mut self, now: Instant, fact: &Fact) -> Position {
+        self.open_for_a_sync(now);
+        self.append(fact)
+    }
+
+    fn open_for_a_sync(&mut self, now: Instant) {
+        if !self.will_sync_soon() {
+            (self.opened_at, self.patience) = (now, Patience::Long);
+        }
+    }
+
+    /// The fact keeps its place in the order, but waits long for a sync to share.
+    pub fn write_idly(&mut self, now: Instant, fact: &Fact) {
+        if self.entries.is_empty() {
+            (self.opened_at, self.patience) = (now, Patience::Idle);
+        }
+        self.append(fact);
+    }
+
+    fn append(&mut self, fact: &Fact) -> Position {
+        if let Fact::Checkpoint(_) = fact {
+            self.last_checkpoint = self.end();
+        }
+        let before = self.entries.len();
+        codec::encode(&mut self.entries, fact);
+        let bytes = self.entries.len() - before;
+        self.count(bytes);
+        self.grown_bytes += bytes;
+        self.entry_count += 1;
+        self.tip()
+    }
+
+    fn count(&mut self, bytes: usize) {
+        self.open.bytes += bytes;
+        self.pending_bytes += bytes;
+        self.total_bytes += bytes as u64;
+    }
+
+    /// Adds the writes of a short effect. They count as pending too, since its fact is far smaller than they are.
+    pub fn add_writes(&mut self, effect: &ShortEffect, share: &Share) {
+        let writes = self.writes();
+        let before = writes.weight();
+        effect.add_to(writes, share);
+        let bytes = writes.weight() - before;
+        self.count(bytes);
+    }
+
+    /// Adds an edit that follows from the last fact.
+    pub fn edit(&mut self, edit: StoreEdit) {
+        self.sync_soon();
+        self.open.edits.push(edit);
+    }
+
+    /// Adds an edit that needs no fact of its own, behind all others.
+    pub fn edit_at_tip(&mut self, now: Instant, edit: StoreEdit) {
+        if self.is_open() {
+            self.edit(edit);
+        } else if let Some(last) = self.unsynced.back_mut() {
+            last.edits.push(edit);
+        } else {
+            self.ripe.get_or_insert_with(|| Batch { started_at: now, ..Batch::default() }).edits.push(edit);
+        }
+    }
+
+    /// Where to add writes that follow from a fact of the open batch.
+    pub fn writes(&mut self) -> &mut Writes {
+        if !matches!(self.open.edits.last(), Some(StoreEdit::Write(_))) {
+            let room = (self.writes_bytes * 2).min(OPEN_CAPACITY_MAX);
+            self.open.edits.push(StoreEdit::Write(Writes::with_capacity(room)));
+        }
+        let Some(StoreEdit::Write(writes)) = self.open.edits.last_mut() else {
+            unreachable!("just made sure")
+        };
+        writes
+    }
+
+    pub fn sync_soon(&mut self) {
+        self.patience = Patience::Short;
+    }
+
+    pub fn hurry(&mut self) {
+        self.urgent = self.is_open();
+    }
+
+    /// Where messages wait until the tip is synced. `None` if it is, and they may leave now.
+    #[inline]
+    pub fn held(&mut self, urgency: Urgency) -> Option<&mut Held> {
+        let tip = if self.is_open() { &mut self.open } else { self.unsynced.back_mut()? };
+        self.patience =
+            self.patience.min(if urgency >= Urgency::Later { Patience::Long } else { Patience::Short });
+        Some(&mut tip.held)
+    }
+
+    /// Closes the open batch if someone waits for it, or if it is `overdue`.
+    pub fn cut(&mut self, now: Instant, overdue: bool) -> Option<JournalWork> {
+        if self.entries.is_empty() || !(self.urgent || overdue) {
+            return None;
+        }
+        self.urgent = false;
+        self.appended = self.appended.next();
+        if let Some(StoreEdit::Write(writes)) = self.open.edits.last() {
+            self.writes_bytes = writes.weight();
+        }
+        let next = Batch { held: self.open.held.successor(), ..Batch::default() };
+        self.unsynced.push_back(Batch { started_at: now, ..std::mem::replace(&mut self.open, next) });
+        let bytes: Arc<[u8]> = self.entries[..].into();
+        self.entries.clear();
+        self.entries.shrink_to(OPEN_CAPACITY_MAX);
+        self.ring.push(self.appended, &bytes);
+        Some(JournalWork::Append(
+            self.appended,
+            Entries { bytes, count: std::mem::take(&mut self.entry_count) },
+        ))
+    }
+
+    /// Returns the messages that may now leave. However little a sync holds, it takes `page_bytes` of the disk.
+    pub fn on_synced(&mut self, now: Instant, position: Position, page_bytes: usize) -> Vec<Held> {
+        let (mut page_left, mut released) = (page_bytes, Vec::new());
+        while self.synced < position {
+            let mut batch = self.unsynced.pop_front().expect("only what was appended is synced");
+            self.synced = self.synced.next();
+            released.push(std::mem::take(&mut batch.held));
+            page_left = page_left.saturating_sub(batch.bytes);
+            if batch.edits.is_empty() {
+                self.pending_bytes -= batch.bytes;
+            } else if let Some(ripe) = &mut self.ripe {
+                ripe.edits.append(&mut batch.edits);
+                ripe.bytes += batch.bytes;
+            } else {
+                self.ripe = Some(Batch { started_at: now, ..batch });
+            }
+        }
+        self.grown_bytes += page_left;
+        released
+    }
+
+    /// Since when edits have been waiting for the store.
+    pub fn ripe_since(&self) -> Option<Instant> {
+        self.ripe.as_ref().map(|ripe| ripe.started_at)
+    }
+
+    /// Takes the store to the last synced batch, even if there are no edits.
+    pub fn hand_over(&mut self) -> StoreBatch {
+        let Batch { edits, bytes, .. } = self.ripe.take().unwrap_or_default();
+        self.unstored.push_back((self.synced, bytes));
+        StoreBatch { position: self.synced, edits }
+    }
+
+    pub fn on_stored(&mut self, position: Position) {
+        self.stored = self.stored.max(position);
+        while let Some((_, bytes)) = self.unstored.pop_front_if(|(last, _)| *last <= position) {
+            self.pending_bytes -= bytes;
+        }
+    }
+
+    /// Ends the replay of a batch: its edits go straight to the store.
+    pub fn replayed(&mut self, position: Position) -> StoreBatch {
+        (self.appended, self.synced, self.stored) = (position, position, position);
+        StoreBatch { position, edits: std::mem::take(&mut self.open.edits) }
+    }
+}
+
+/// Reading facts back from memory.
+impl Journal {
+    /// Where the next fact goes.
+    pub fn end(&self) -> Offset {
+        match &self.branch {
+            Some(branch) => branch.offset(self.entries.len()),
+            None => Offset::new(self.ring.end().at + self.entries.len() as u64),
+        }
+    }
+
+    /// A replay may start here, and then meets no earlier fact.
+    pub fn last_checkpoint(&self) -> Offset {
+        self.last_checkpoint
+    }
+
+    pub fn remembers(&self, offset: Offset) -> bool {
+        offset >= self.trunk().ring.start()
+    }
+
+    /// A fact that it remembers, and its batch.
+    pub fn recall(&self, offset: Offset) -> (Position, Fact) {
+        if let Some(branch) = &self.branch {
+            return branch.recall(&self.entries, offset);
+        }
+        let offset = self.locate(offset);
+        match offset.at.checked_sub(self.ring.end().at) {
+            Some(start) => (self.tip(), decode(&self.entries[start as usize..])),
+            None => {
+                (self.ring.batch_of(offset), self.ring.read(offset, |bytes| postcard::from_bytes(bytes).ok()))
+            }
+        }
+    }
+
+    /// The same without its batch, which takes a search among tens of thousands.
+    #[inline]
+    pub fn recall_fact(&self, offset: Offset) -> Fact {
+        postcard::from_bytes(self.piece_from(offset)).unwrap_or_else(|_| self.recall(offset).1)
+    }
+
+    /// Brings the start of a fact that it remembers into the processor's cache.
+    pub fn warm(&self, offset: Offset, bytes: usize) {
+        let piece = self.piece_from(offset);
+        warm(&piece[..bytes.min(piece.len())]);
+    }
+
+    /// What the ring has in one piece from the fact on, which may be nothing.
+    #[inline]
+    fn piece_from(&self, offset: Offset) -> &[u8] {
+        let trunk = self.trunk();
+        if offset < trunk.ring.end() { trunk.ring.piece_from(trunk.locate(offset)) } else { &[] }
+    }
+
+    /// If it remembers too much, the offset before which it had better forget.
+    pub fn overflow(&self) -> Option<Offset> {
+        self.ring.overflow()
+    }
+
+    pub fn forget_before(&mut self, offset: Offset) {
+        self.ring.drop_before(offset);
+        let start = self.ring.start().at;
+        while self.joints.pop_front_if(|joint| joint.fork < start).is_some() {}
+    }
+}
+
+fn decode(bytes: &[u8]) -> Fact {
+    postcard::from_bytes(bytes).expect("a fact decodes as it was encoded")
+}

@@ -20,8 +20,8 @@ from pathlib import Path
 from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
-# The last commit of each older cluster version.
-RELEASES = {7: "83d66be6", 8: "9552655c"}
+# Release 0.9.0.
+LAST_RELEASE = "f5448d2f"
 STALL_MS_MAX = 250
 NAMES = ["n1", "n2", "n3", "n4", "n5"]
 
@@ -73,22 +73,19 @@ def check_refusals(cluster: Cluster, old: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", nargs="?", type=Path, help="the older binary (default: built from git)")
-    parser.add_argument("--version", type=int, choices=RELEASES, default=8, help="that of the older binary")
     parser.add_argument("--new", type=Path, default=ROOT / "target/release/tessera")
     parser.add_argument("--rate", type=int, default=2000, help="transfers a second")
     parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--base-port", type=int, default=7401)
     options = parser.parse_args()
-    old, new = (options.old or build_old(RELEASES[options.version])).resolve(), options.new.resolve()
+    old, new = (options.old or build_old(LAST_RELEASE)).resolve(), options.new.resolve()
 
     with temporary_cluster(old, len(NAMES), options.base_port) as cluster:
         os.environ["TESSERA_ARCHIVES"] = archive = f"file://{cluster.folder}/archive"
         for name in NAMES:
             cluster.start(name, old)
         cluster.run("init")
-        # Version 7 has no backups, so its own begins at the end.
-        if options.version > 7:
-            cluster.run(f"backup start --to {archive}")
+        cluster.run(f"backup start --to {archive}")
         transfers = f"bench transfer --any-cluster --rate {options.rate} --moves-per-second 1 --json"
         cluster.run(f"{transfers} --seconds 2")
 
@@ -103,7 +100,7 @@ def main() -> None:
         print(f"{time.monotonic() - began:5.1f} s: finalized", file=sys.stderr)
         if time.monotonic() - began > options.seconds - pause:
             sys.exit("the load has ended too early; give more --seconds")
-        cluster.run("backup now --base" if options.version > 7 else f"backup start --to {archive}")
+        cluster.run("backup now --base")
 
         output, _ = load.communicate(timeout=options.seconds + PATIENCE_SECONDS)
         print(output, end="")

@@ -3,6 +3,8 @@
 //! Formats only grow, and nothing is converted. Every build reads all that was written since version 7, and writes a
 //! newer form only under a map that has begun the version of that form.
 
+mod features;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -16,15 +18,16 @@ pub enum ClusterVersion {
     V7 = 7,
     V8 = 8,
     V9 = 9,
+    V10 = 10,
 }
 
 impl ClusterVersion {
     /// The newest that this build knows, at which new clusters begin.
-    pub const NEWEST: Self = Self::V9;
+    pub const NEWEST: Self = Self::V10;
     pub const OLDEST: Self = Self::V7;
 
     pub fn numbered(number: u32) -> Option<Self> {
-        [Self::V7, Self::V8, Self::V9].into_iter().find(|version| version.number() == number)
+        [Self::V7, Self::V8, Self::V9, Self::V10].into_iter().find(|version| version.number() == number)
     }
 
     pub const fn number(self) -> u32 {
@@ -50,6 +53,8 @@ pub(crate) struct Extension {
     pub revoked: Revoked,
     /// Never without `v8`.
     pub v9: Option<V9>,
+    /// Never without `v9`.
+    pub v10: Option<V10>,
 }
 
 /// What version 8 adds to the header.
@@ -83,6 +88,20 @@ impl V9 {
     }
 }
 
+/// What version 10 adds to the header. It may gain fields until that version is released.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct V10 {
+    /// The first epoch of this version.
+    pub since: Epoch,
+}
+
+impl V10 {
+    /// As a new cluster has it, and one that has just been upgraded.
+    pub fn since(since: Epoch) -> Self {
+        Self { since }
+    }
+}
+
 /// The first two variants have the bytes of an `Option<Epoch>`, which is all that version 7 reads in this place.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
@@ -92,6 +111,7 @@ enum Encoded {
     V8Restored(Option<Epoch>, V8, Arc<Restored>),
     V8Revoked(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked),
     V9(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked, V9),
+    V10(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked, V9, V10),
 }
 
 impl From<Encoded> for Extension {
@@ -105,17 +125,23 @@ impl From<Encoded> for Extension {
                 (rezoned, Some(v8), restored, Some(revoked))
             }
             Encoded::V9(rezoned, v8, restored, revoked, v9) => {
-                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9) };
+                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9), v10: None };
+            }
+            Encoded::V10(rezoned, v8, restored, revoked, v9, v10) => {
+                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9), v10: Some(v10) };
             }
         };
-        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default(), v9: None }
+        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default(), v9: None, v10: None }
     }
 }
 
 impl From<Extension> for Encoded {
-    fn from(Extension { rezoned, v8, restored, revoked, v9 }: Extension) -> Self {
+    fn from(Extension { rezoned, v8, restored, revoked, v9, v10 }: Extension) -> Self {
         match (v8, restored, v9) {
-            (Some(v8), restored, Some(v9)) => Self::V9(rezoned, v8, restored, revoked, v9),
+            (Some(v8), restored, Some(v9)) => match v10 {
+                Some(v10) => Self::V10(rezoned, v8, restored, revoked, v9, v10),
+                None => Self::V9(rezoned, v8, restored, revoked, v9),
+            },
             (Some(v8), restored, None) if !revoked.is_empty() => {
                 Self::V8Revoked(rezoned, v8, restored, revoked)
             }
@@ -144,6 +170,7 @@ impl Map {
         assert_eq!(self.epoch(), Epoch(1), "no cluster goes back to an older version");
         self.header.extension.v8.take_if(|_| version < ClusterVersion::V8);
         self.header.extension.v9.take_if(|_| version < ClusterVersion::V9);
+        self.header.extension.v10.take_if(|_| version < ClusterVersion::V10);
         self
     }
 
@@ -156,6 +183,9 @@ impl Map {
         if version >= ClusterVersion::V9 {
             self.header.extension.v9.get_or_insert(V9::since(epoch));
         }
+        if version >= ClusterVersion::V10 {
+            self.header.extension.v10.get_or_insert(V10::since(epoch));
+        }
         Ok(())
     }
 
@@ -167,6 +197,7 @@ impl Map {
     #[inline]
     pub fn version_at(&self, epoch: Epoch) -> ClusterVersion {
         match self.header.extension {
+            Extension { v10: Some(V10 { since, .. }), .. } if since <= epoch => ClusterVersion::V10,
             Extension { v9: Some(V9 { since, .. }), .. } if since <= epoch => ClusterVersion::V9,
             Extension { v8: Some(V8 { since, .. }), .. } if since <= epoch => ClusterVersion::V8,
             _ => ClusterVersion::V7,

@@ -22,10 +22,11 @@ use tessera_protocol::{Anchor, Author, Block, Body, Entry, Envelope, Shelved};
 
 use self::trace::Tracer;
 
-pub const FILES: [(ClusterVersion, &str); 3] = [
+pub const FILES: [(ClusterVersion, &str); 4] = [
     (ClusterVersion::V7, include_str!("../samples/v7.txt")),
     (ClusterVersion::V8, include_str!("../samples/v8.txt")),
     (ClusterVersion::V9, include_str!("../samples/v9.txt")),
+    (ClusterVersion::V10, include_str!("../samples/v10.txt")),
 ];
 
 type Names = &'static [&'static str];
@@ -163,6 +164,13 @@ pub fn all_samples() -> impl Iterator<Item = Sample<'static>> {
 }
 
 impl Sample<'_> {
+    /// Whether it still holds its form, and is encoded as it was.
+    pub fn is_intact(&self) -> bool {
+        self.root.read(&self.bytes).is_some_and(|(forms, encoded)| {
+            encoded == self.bytes && forms.iter().any(|form| form.to_string() == self.form)
+        })
+    }
+
     pub fn read(&self) -> (Vec<Form>, Vec<u8>) {
         self.root.read(&self.bytes).unwrap_or_else(|| panic!("the sample of {} cannot be decoded", self.form))
     }

@@ -1,4 +1,4 @@
-//! Prints a sample of each form that has none: `cargo run --release -p tessera-formats >> testing/formats/samples/v9.txt`.
+//! Brings the samples of the newest version up to date: it drops those whose forms have changed, and adds the missing ones.
 //!
 //! It puts the tag of a missing variant into a known sample, followed by arbitrary bytes, until that can be decoded.
 //! Any arguments are files of further samples to start from, whose second column is ignored. Those are the only way to a form
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::{env, fs};
 
 use fastrand::Rng;
-use tessera_formats::{Form, FormId, Root, all_samples, samples};
+use tessera_formats::{FILES, Form, FormId, Root, samples};
 
 const TRIES: usize = 100_000;
 
@@ -65,7 +65,12 @@ impl Finds {
 
 fn main() {
     let (mut finds, rng) = (Finds::default(), &mut Rng::with_seed(0));
-    all_samples().for_each(|sample| finds.add(sample.root, &sample.bytes));
+    let [released @ .., (newest, file)] = FILES;
+    let mut lines: Vec<_> =
+        file.lines().filter(|line| samples(line).all(|it| it.is_intact())).map(String::from).collect();
+    for file in released.map(|(_, file)| file).into_iter().chain(lines.iter().map(String::as_str)) {
+        samples(file).for_each(|sample| finds.add(sample.root, &sample.bytes));
+    }
     let sampled: Vec<_> = finds.0.keys().copied().collect();
     for path in env::args().skip(1) {
         let file = fs::read_to_string(&path).unwrap_or_else(|error| panic!("{path}: {error}"));
@@ -82,6 +87,9 @@ fn main() {
         }
     }
     for (_, Find { root, form, bytes }) in finds.0.iter().filter(|(key, _)| !sampled.contains(key)) {
-        println!("{root} {form} {}", hex::encode(bytes));
+        println!("added {form}");
+        lines.push(format!("{root} {form} {}", hex::encode(bytes)));
     }
+    let path = format!("{}/samples/v{newest}.txt", env!("CARGO_MANIFEST_DIR"));
+    fs::write(&path, lines.join("\n") + "\n").unwrap_or_else(|error| panic!("{path}: {error}"));
 }

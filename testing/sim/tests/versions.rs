@@ -17,13 +17,18 @@ fn seeds_pass_at_version_7() {
 
 #[test]
 fn seeds_pass_at_version_8() {
+    passes(Versions::Eight);
+}
+
+#[test]
+fn seeds_pass_at_version_9() {
     passes(Versions::Previous);
 }
 
 #[test]
 fn seeds_pass_that_finalize_in_the_storm() {
     passes_and_finalizes(Versions::Both, "turns-at-version-7");
-    passes_and_finalizes(Versions::LastTwo, "turns-at-version-8");
+    passes_and_finalizes(Versions::LastTwo, "turns-at-version-9");
 }
 
 fn passes_and_finalizes(versions: Versions, turns_before: &'static str) {

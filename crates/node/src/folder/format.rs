@@ -14,7 +14,7 @@ const FORMAT: &str = "tessera data folder, format ";
 
 impl DataFolder {
     /// Shuts out the builds that do not speak this version, before anything is written in it. The files are overwritten
-    /// in place, which changes one digit, needs no room, and holds the node up for no more than two writes.
+    /// in place, which keeps their length, needs no room, and holds the node up for no more than two writes.
     pub fn require(&self, version: ClusterVersion) -> Result<(), Error> {
         let raise = |path: &Path| {
             if version_in(&fs::read_to_string(path)?) >= Some(version) {
@@ -39,8 +39,9 @@ impl DataFolder {
     }
 }
 
+/// All are of one length, so a second digit takes the place of the line's end.
 pub fn format_line(version: ClusterVersion) -> String {
-    format!("{FORMAT}{version}\n")
+    format!("{FORMAT}{:\n<2}", version.number())
 }
 
 pub fn version_in(format: &str) -> Option<ClusterVersion> {
@@ -76,5 +77,10 @@ mod tests {
         assert_eq!(formats(), [8, 7]);
         open().require(ClusterVersion::V8).unwrap();
         assert_eq!(formats(), [8, 8]);
+
+        let length = || fs::metadata(temporary.path().join("FORMAT")).unwrap().len();
+        let before = length();
+        open().require(ClusterVersion::V10).unwrap();
+        assert_eq!((formats(), length()), ([10, 10], before));
     }
 }

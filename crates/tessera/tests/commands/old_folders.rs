@@ -90,6 +90,7 @@ fn the_folders_of_each_version_open_whole_and_can_be_finalized() {
     open_whole_and_finalize("v7", 7);
     open_whole_and_finalize("v8", 8);
     open_whole_and_finalize("v8-last", 8);
+    open_whole_and_finalize("v9", 9);
 }
 
 fn open_whole_and_finalize(sample: &str, version: u64) {

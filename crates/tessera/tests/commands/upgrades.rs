@@ -16,26 +16,27 @@ fn formats(dev: &Dev, name: &str) -> [u32; 2] {
 
 #[test]
 fn a_new_cluster_begins_at_the_newest_version() {
-    assert!(tessera("--version").succeeds().ends_with("(cluster versions 7 to 9)"));
-    tessera("dev --cluster-version 6").fails(2, "speaks cluster versions 7 to 9");
+    assert!(tessera("--version").succeeds().ends_with("(cluster versions 7 to 10)"));
+    tessera("dev --cluster-version 6").fails(2, "speaks cluster versions 7 to 10");
     let dev = Dev::start("--nodes 3");
     let status = dev.json("upgrade status");
-    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(9), &json!(false)));
+    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(10), &json!(false)));
     assert_eq!(dev.json("upgrade finalize"), status);
-    assert_eq!(formats(&dev, "n2"), [9, 9]);
+    assert_eq!(formats(&dev, "n2"), [10, 10]);
 }
 
 #[test]
 fn a_cluster_is_finalized_under_load() {
     finalize_under_load(7);
     finalize_under_load(8);
+    finalize_under_load(9);
 }
 
 #[test]
 fn finalizing_keeps_the_settings_of_version_8() {
     let dev = Dev::start("--nodes 3 --cluster-version 8");
     let mut settings = dev.json("settings --verify-all-writes false");
-    assert_eq!(dev.json("upgrade finalize")["version"], 9);
+    assert_eq!(dev.json("upgrade finalize")["version"], 10);
     let after = dev.json("settings");
     settings["epoch"] = after["epoch"].clone();
     assert_eq!((&settings["verify_all_writes"], &after), (&json!(false), &settings));
@@ -47,17 +48,17 @@ fn finalize_under_load(from: u32) {
     assert_eq!((&status["version"], &status["can_finalize"]), (&json!(from), &json!(true)));
     assert_eq!(
         (&status["nodes"][3]["name"], &status["nodes"][3]["newest_version"]),
-        (&json!("n4"), &json!(9))
+        (&json!("n4"), &json!(10))
     );
 
     let mut load =
         dev.spawn("bench transfer --accounts 100 --rate 300 --seconds 3 --moves-per-second 2".split(' '));
     eventually("transfers commit", || load.stderr().contains("commits/s").then_some(()));
     assert_eq!(formats(&dev, "n2"), [from; 2]);
-    assert_eq!(dev.json("upgrade finalize")["version"], 9);
+    assert_eq!(dev.json("upgrade finalize")["version"], 10);
     load.wait().succeeds();
-    assert_eq!(dev.json("status")["cluster_version"], 9);
-    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [9, 9]).then_some(()));
+    assert_eq!(dev.json("status")["cluster_version"], 10);
+    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [10, 10]).then_some(()));
 }
 
 #[test]
@@ -76,5 +77,5 @@ fn a_node_that_is_down_must_be_named_and_follows_when_it_is_back() {
     await_status(&dev, "3 of 3 nodes serving");
     dev.via = "n3";
     assert_eq!(dev.run("get a").succeeds(), "1");
-    assert_eq!(formats(&dev, "n3"), [9, 9]);
+    assert_eq!(formats(&dev, "n3"), [10, 10]);
 }

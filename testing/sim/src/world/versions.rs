@@ -32,7 +32,8 @@ impl World {
         match version {
             ClusterVersion::V7 => self.count("watched", "turns-at-version-7", 1),
             ClusterVersion::V8 => self.count("watched", "turns-at-version-8", 1),
-            ClusterVersion::V9 => return Ok(()),
+            ClusterVersion::V9 => self.count("watched", "turns-at-version-9", 1),
+            ClusterVersion::V10 => return Ok(()),
         }
         for (_, envelope) in &output.envelopes {
             check(id, version, envelope)?;
@@ -58,7 +59,7 @@ impl World {
         output.bulk.iter().try_for_each(|work| match work {
             BulkWork::StageTail(_, tail) => check(id, version, tail),
             BulkWork::Spill(_, block) => check(id, version, block),
-            BulkWork::Checkpoint { .. } => {
+            BulkWork::Checkpoint { .. } if version < ClusterVersion::V9 => {
                 Err(Breach::new("too new: CopyNote", format!("{id} at {version:?}")))
             }
             _ => Ok(()),

@@ -540,7 +540,7 @@ fn the_disk_that_used_the_token_commits_within_a_second_of_being_ready() {
         assert_eq!(written.matches(',').count(), 2);
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Previous);
+        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Eight);
         assert_eq!(cluster.count(Event::RangeHalted), 0);
         assert_eq!(cluster.read(1, "k0"), written);
         cluster.finish();
@@ -573,7 +573,7 @@ fn a_start_that_lost_the_token_halts_nothing_when_its_witness_returns() {
         assert!(serves(&mut cluster, 2));
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Previous);
+        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Eight);
         assert_eq!(cluster.count(Event::RangeHalted), 0);
         cluster.commit(1, &["k0"]);
         assert_eq!(cluster.read(1, "k0"), "1,2,3,");
@@ -588,7 +588,7 @@ fn a_write_outlasts_the_disk_that_used_the_token_while_its_other_voter_is_down()
         cluster.kill(3);
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Previous);
+        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Eight);
         let read = cluster.get(1, &["k0"]);
         assert!(cluster.await_reply(read).is_err());
         cluster.start(3);

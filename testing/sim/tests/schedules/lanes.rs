@@ -280,7 +280,7 @@ fn a_branch_goes_by_the_round_that_its_node_has_measured_since_the_first_fork() 
 /// `L-remote-read`. Version 8 verifies writes, but not reads.
 #[test]
 fn a_read_in_a_forked_turn_has_no_results_sent_under_version_8() {
-    let mut cluster = Script::with(Plan { versions: Versions::Previous, ..three_lanes() });
+    let mut cluster = Script::with(Plan { versions: Versions::Eight, ..three_lanes() });
     commit_abreast(&mut cluster, 1);
     cluster.run_for(FORGETTING);
     let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));

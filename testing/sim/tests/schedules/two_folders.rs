@@ -100,7 +100,7 @@ fn a_joint_step_ends_whenever_the_first_folder_comes_back() {
     for (is_system, stage, delay) in [false, true].into_iter().flat_map(|is_system| {
         (0..2).flat_map(move |stage| [0, 2, 8, 30].map(|delay| (is_system, stage, delay)))
     }) {
-        let versions = if is_system { Versions::Previous } else { Versions::Newest };
+        let versions = if is_system { Versions::Eight } else { Versions::Newest };
         let mut cluster =
             Script::with(Plan { anchors_last: true, versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
         cluster.commit(1, &["k0"]);

@@ -56,7 +56,7 @@ fn back_on_the_right_disk_at(versions: Versions) -> Script {
 
 /// Version 8 cannot tell that the old disk has only waited, and so sets the right one aside.
 fn back_on_the_right_disk() -> Script {
-    let mut cluster = back_on_the_right_disk_at(Versions::Previous);
+    let mut cluster = back_on_the_right_disk_at(Versions::Eight);
     assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
     cluster
 }

@@ -1,4 +1,4 @@
-//! An archive and cursors that a release of cluster version 8 wrote, by `scripts/upgrade/write_archive.py`.
+//! Archives, exports and cursors that releases of cluster versions 8 and 9 wrote, by `scripts/upgrade/write_archive.py`.
 
 use std::fs;
 
@@ -8,12 +8,13 @@ use tessera_client::feed::{Feed, Options};
 use super::place::{Place, decoded, lines_of, time};
 use crate::feeds::serve;
 use crate::folders::shell;
-use crate::harness::Dev;
+use crate::harness::{Dev, tessera};
 
 /// The archive, the export and the feed that the release printed, and their time.
-fn unpack() -> (Place, String, Vec<Value>, u64) {
+fn unpack(sample: u32) -> (Place, String, Vec<Value>, u64) {
     let place = Place::folder();
-    let packed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/formats/samples/archive-v8.tar.gz");
+    let packed =
+        format!("{}/../../testing/formats/samples/archive-v{sample}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     shell(&format!("tar -xzf '{packed}' -C {}", place.path().parent().unwrap().display()));
     let [export, feed] = ["export.jsonl", "feed.jsonl"]
         .map(|name| fs::read_to_string(place.path().with_file_name(name)).unwrap());
@@ -27,13 +28,24 @@ fn transactions(lines: &[Value]) -> Vec<&Value> {
 }
 
 #[test]
-fn the_archive_of_version_8_is_restored_with_its_rows_and_outcomes() {
-    restore(" --cluster-version 8", 8);
-    restore("", 9);
+fn old_archives_are_restored_with_their_rows_and_outcomes() {
+    restore(8, "", 10);
+    restore(9, " --cluster-version 9", 9);
+    restore(9, "", 10);
 }
 
-fn restore(flags: &str, version: u64) {
-    let (place, export, feed, at) = unpack();
+#[test]
+fn old_exports_are_imported_whole() {
+    for sample in [8, 9] {
+        let ((old, export, ..), place) = (unpack(sample), Place::folder());
+        let file = old.path().with_file_name("export.jsonl");
+        tessera(&format!("import {} --to {}", file.display(), place.url)).succeeds();
+        assert_eq!(place.run("export").succeeds(), export.trim());
+    }
+}
+
+fn restore(sample: u32, flags: &str, version: u64) {
+    let (place, export, feed, at) = unpack(sample);
     assert!(place.window().contains(&at));
     assert_eq!(place.run("export").succeeds(), export.trim());
 
@@ -51,8 +63,13 @@ fn restore(flags: &str, version: u64) {
 }
 
 #[tokio::test]
-async fn each_cursor_of_version_8_goes_on_where_it_was() {
-    let (place, _, feed, at) = unpack();
+async fn each_old_cursor_goes_on_where_it_was() {
+    follow_cursors(8).await;
+    follow_cursors(9).await;
+}
+
+async fn follow_cursors(sample: u32) {
+    let (place, _, feed, at) = unpack(sample);
     let (_server, address) = serve(&format!("feed serve --from {}", place.url));
     let cursor = |line: &Value| line["cursor"].as_str().unwrap().to_owned();
     let some = feed.iter().enumerate().filter(|(index, line)| index % 40 == 0 || !line["resolved"].is_null());

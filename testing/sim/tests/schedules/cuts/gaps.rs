@@ -232,7 +232,7 @@ fn quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuc
 /// `C4-copy-ends-at-the-tick`. Only version 9 lets a log vouch for more than its marks.
 #[test]
 fn copies_within_one_long_tick_leave_no_gap() {
-    for versions in [Versions::Previous, Versions::Newest] {
+    for versions in [Versions::Eight, Versions::Newest] {
         let mut cluster = opened(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.start_backup(OPERATOR, TICK);
         cluster.start_backup(OPERATOR, TICK * 60);

@@ -165,7 +165,7 @@ fn a_read_that_was_passed_does_not_say_which_guard_has_failed() {
 fn a_read_that_was_passed_is_not_answered_under_version_8_either() {
     let guard = |test| Guard { key: Key::new("k0"), test };
     for guards in [vec![], vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]] {
-        let mut story = StuckRead::under(Versions::Previous, guards);
+        let mut story = StuckRead::under(Versions::Eight, guards);
         story.pass();
         story.finish();
     }

@@ -41,6 +41,7 @@ fn stage_a_copy(receiver: &Store) {
         cursor: None,
         bytes: 2 * BYTES as usize,
         omission: None,
+        proves: true,
     };
     let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
     receiver.bulk(BulkWork::StageChunk(COPY, rows)).unwrap();

@@ -39,6 +39,7 @@ fn read_a_changed_block(folder: &Path, from_end: usize) {
         cursor: None,
         bytes: 1 << 20,
         omission: None,
+        proves: true,
     });
 }
 

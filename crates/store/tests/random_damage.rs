@@ -194,6 +194,7 @@ impl Node {
                 cursor: None,
                 bytes: 1 << 30,
                 omission: None,
+                proves: true,
             })
             .map(drop)
     }

@@ -36,7 +36,8 @@ fn put(store: &Store, keys: impl IntoIterator<Item = Key>, bytes: u64) {
 
 /// Returns the room that the receiver has left.
 fn stage(giver: &Store, receiver: &Store, copy: CopyId, span: Span) -> u64 {
-    let read = ReadWork::Chunk { copy, span, cursor: None, bytes: 2 * MIB as usize, omission: None };
+    let read =
+        ReadWork::Chunk { copy, span, cursor: None, bytes: 2 * MIB as usize, omission: None, proves: true };
     let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else { panic!("it asked for a chunk") };
     let staged = receiver.bulk(BulkWork::StageChunk(copy, rows)).unwrap();
     let Some(Completion::Staged { room_bytes, .. }) = staged else { panic!("it staged a chunk") };
@@ -155,8 +156,14 @@ fn a_copy_is_reckoned_by_what_it_takes_of_the_disk() {
     for row in 0..80 {
         put(&giver, [key(b'm', row)], MIB);
         let span = Span { start: key(b'm', row), end: Key::new("n") };
-        let read =
-            ReadWork::Chunk { copy: COPY, span, cursor: None, bytes: 2 * MIB as usize, omission: None };
+        let read = ReadWork::Chunk {
+            copy: COPY,
+            span,
+            cursor: None,
+            bytes: 2 * MIB as usize,
+            omission: None,
+            proves: true,
+        };
         let Completion::Chunk { rows, .. } = giver.read(read).unwrap() else {
             panic!("it asked for a chunk")
         };

@@ -74,15 +74,16 @@ impl Disk {
 
     fn edit(&mut self, edit: &StoreEdit) {
         match edit {
-            StoreEdit::Write(writes) => self.store.write(writes),
+            StoreEdit::Write(writes) | StoreEdit::Rewrite(writes, _) => self.store.write(writes),
             StoreEdit::Expire(..)
+            | StoreEdit::WriteBack(_)
             | StoreEdit::Resolved(..)
             | StoreEdit::Intact(_)
             | StoreEdit::Void(_)
             | StoreEdit::EndLog => {}
             StoreEdit::Clear(span) => self.store.clear(span),
             StoreEdit::Install(copy, span) => self.store.install(*copy, span),
-            StoreEdit::Verify(..) | StoreEdit::Keep(_) => unreachable!("{UNEXPECTED}"),
+            StoreEdit::Verify(..) | StoreEdit::Keep(_) | StoreEdit::Reseal(_) => unreachable!("{UNEXPECTED}"),
         }
     }
 
@@ -95,6 +96,7 @@ impl Disk {
             ReadWork::Chunk { copy, span, .. } => self.store.chunk(copy, &span),
             ReadWork::Measure(span) => Completion::Measured { span, bytes: RANGE_BYTES },
             ReadWork::Survey { spans, .. } => Store::survey(spans),
+            ReadWork::Prove { id, .. } => Completion::Proved { id, broken: Vec::new(), rest: Vec::new() },
             ReadWork::Cells { .. } => unreachable!("{UNEXPECTED}"),
         }
     }

@@ -19,13 +19,15 @@ pub(crate) use self::ring::Offset;
 use self::ring::Ring;
 use crate::context::peers::Urgency;
 use crate::format::attempt::{Share, ShortEffect};
-use crate::format::disk::{JournalWork, StoreBatch, StoreEdit, Writes};
+use crate::format::disk::{JournalWork, Met, StoreBatch, StoreEdit, Writes};
 use crate::format::fact::Entries;
 pub(crate) use crate::format::fact::{Durable, Fact};
 use crate::{Limits, Timing};
 
 /// The memory that one large batch may leave behind.
 const OPEN_CAPACITY_MAX: usize = 1 << 20;
+/// Few writes take less, with their share of a version.
+const WRITE_BYTES_MIN: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Journal {
@@ -229,8 +231,8 @@ impl Journal {
     }
 
     /// Adds the writes of a short effect. They count as pending too, since its fact is far smaller than they are.
-    pub fn add_writes(&mut self, effect: &ShortEffect, share: &Share) {
-        let writes = self.writes();
+    pub fn add_writes(&mut self, effect: &ShortEffect, share: &Share, met: &[Met]) {
+        let writes = self.rewrites(met);
         let before = writes.weight();
         effect.add_to(writes, share);
         let bytes = writes.weight() - before;
@@ -254,11 +256,24 @@ impl Journal {
         }
     }
 
-    /// Where to add writes that follow from a fact of the open batch.
-    pub fn writes(&mut self) -> &mut Writes {
-        if !matches!(self.open.edits.last(), Some(StoreEdit::Write(_))) {
+    /// Where to add the writes that have met these rows, and that follow from a fact of the open batch.
+    pub fn rewrites(&mut self, met: &[Met]) -> &mut Writes {
+        if !matches!(self.open.edits.last(), Some(StoreEdit::Rewrite(..))) {
             let room = (self.writes_bytes * 2).min(OPEN_CAPACITY_MAX);
-            self.open.edits.push(StoreEdit::Write(Writes::with_capacity(room)));
+            let all_met = Vec::with_capacity(room / WRITE_BYTES_MIN);
+            self.open.edits.push(StoreEdit::Rewrite(Writes::with_capacity(room), all_met));
+        }
+        let Some(StoreEdit::Rewrite(writes, all_met)) = self.open.edits.last_mut() else {
+            unreachable!("just made sure")
+        };
+        all_met.extend_from_slice(met);
+        writes
+    }
+
+    /// Where to add the writes of an effect that is replayed.
+    pub fn replayed_writes(&mut self) -> &mut Writes {
+        if !matches!(self.open.edits.last(), Some(StoreEdit::Write(_))) {
+            self.open.edits.push(StoreEdit::Write(Writes::default()));
         }
         let Some(StoreEdit::Write(writes)) = self.open.edits.last_mut() else {
             unreachable!("just made sure")
@@ -290,7 +305,7 @@ impl Journal {
         }
         self.urgent = false;
         self.appended = self.appended.next();
-        if let Some(StoreEdit::Write(writes)) = self.open.edits.last() {
+        if let Some(writes) = self.open.edits.last().and_then(StoreEdit::writes) {
             self.writes_bytes = writes.weight();
         }
         let next = Batch { held: self.open.held.successor(), ..Batch::default() };

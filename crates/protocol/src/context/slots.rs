@@ -36,6 +36,7 @@ pub(crate) use self::tables::{Owner, SLOTS_AHEAD, Slots};
 use self::tenancy::Tenancy;
 use crate::format::attempt::ShareId;
 use crate::format::body::{Access, Body};
+use crate::format::seal::Met;
 use crate::format::trust::timestamp_cache::CachedTimestamp;
 use crate::{Lanes, Limits};
 
@@ -135,6 +136,12 @@ impl Slot {
             Content::Counted(row) => Some(Some(row)),
             _ => None,
         }
+    }
+
+    /// What a write would replace.
+    #[inline]
+    pub fn met(&self) -> Met {
+        self.row().map_or(Met::UNKNOWN, |row| Met::of(self.cell.view(), row))
     }
 
     /// `None` unless it is loaded, and is one or is absent.

@@ -18,6 +18,7 @@ pub use crate::format::disorder::Disorder;
 pub use crate::format::omission::Omission;
 pub use crate::format::outcome::{is_outcome_row, verdict_of};
 pub use crate::format::own_rows::{Kept, OwnRows, Spared};
+pub use crate::format::seal::{Met, row_hash};
 pub use crate::format::writes::{Write, Writes};
 use crate::{Block, Entries};
 
@@ -67,7 +68,15 @@ pub struct StoreBatch {
 
 #[derive(Debug)]
 pub enum StoreEdit {
+    /// The seals go by the rows that the store finds.
     Write(Writes),
+    /// The same, with the row that each write has met, in their order. The seals go by those.
+    Rewrite(Writes, Vec<Met>),
+    /// A verdict rests on these rows, and has left them as they were. Store them as they were met, and change no seal. A proof
+    /// then finds one that only a load had wrong. They are not for the change log.
+    WriteBack(Writes),
+    /// Take the rows of every stretch that overlaps these values, or this [listing](Span::listing), as right. A replay repeats none.
+    Reseal(Span),
     /// Delete every cell of the span, and give the space back.
     Clear(Span),
     /// Replace every cell of the span by a sealed copy: its chunks, overlaid by its tail. This must
@@ -90,6 +99,13 @@ pub enum StoreEdit {
     EndLog,
 }
 
+impl StoreEdit {
+    /// Those of transactions.
+    pub fn writes(&self) -> Option<&Writes> {
+        if let Self::Write(writes) | Self::Rewrite(writes, _) = self { Some(writes) } else { None }
+    }
+}
+
 /// Tells apart reads that are under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);
@@ -103,15 +119,26 @@ pub enum ReadWork {
     /// Ends in [`Completion::LoadedFirst`].
     LoadFirst(Vec<(ReadId, Cell)>),
     /// The next cells of the span, outcomes included, about `bytes` of them and at least one.
-    /// `cursor` is that of the previous chunk. Ends in [`Completion::Chunk`].
-    Chunk { copy: CopyId, span: Span, cursor: Option<Opaque>, bytes: usize, omission: Option<Omission> },
-    /// The same in the order of cells, from `cursor` on. Ends in [`Completion::Cells`].
+    /// `cursor` is that of the previous chunk. Ends in [`Completion::Chunk`]. If it `proves`, it ends in
+    /// [`Completion::Broken`] instead unless every stretch from the cursor to its end adds up, even one that gives it no row.
+    Chunk {
+        copy: CopyId,
+        span: Span,
+        cursor: Option<Opaque>,
+        bytes: usize,
+        omission: Option<Omission>,
+        proves: bool,
+    },
+    /// The same unproved and in the order of cells, from `cursor` on. Ends in [`Completion::Cells`].
     Cells { id: ReadId, span: Span, cursor: Option<Cell>, bytes: usize },
     /// Estimate the bytes that the span takes of the disk. Ends in [`Completion::Measured`].
     Measure(Span),
     /// The same for several spans, with cuts for each that takes more than `halve_above` bytes.
     /// Ends in [`Completion::Surveyed`].
     Survey { spans: Vec<Span>, halve_above: u64 },
+    /// Add up the stretches that overlap these spans of values and [listings](Span::listing): at least one, and as many as
+    /// take a moment. One that has no seal yet, or has lost rows, passes. Ends in [`Completion::Proved`].
+    Prove { id: ReadId, spans: Vec<Span> },
 }
 
 #[derive(Debug)]
@@ -281,6 +308,14 @@ pub enum Completion {
         bytes: u64,
     },
     Surveyed(Survey),
+    /// With the stretches that do not add up, and what is left of the spans.
+    Proved {
+        id: ReadId,
+        broken: Vec<Span>,
+        rest: Vec<Span>,
+    },
+    /// These stretches do not add up. It takes the place of a chunk of this copy. With none, it may come at any time.
+    Broken(Option<CopyId>, Vec<Span>),
     /// `room_bytes` is what the disk has free, less a reserve for the journal and the store. `staged_bytes` is what
     /// the copy's chunks take of the disk so far, which is less than their own size if they compress.
     Staged {

@@ -119,7 +119,14 @@ impl<'a> Node<'a> {
         let (span, mut next) = (self.accounts.span(range), Some(None));
         self.accounts.set_holder(range, NOBODY);
         while let Some(cursor) = next {
-            let work = ReadWork::Chunk { copy, span: span.clone(), cursor, bytes: 512 << 10, omission: None };
+            let work = ReadWork::Chunk {
+                copy,
+                span: span.clone(),
+                cursor,
+                bytes: 512 << 10,
+                omission: None,
+                proves: true,
+            };
             let Completion::Chunk { rows, cursor, .. } = self.store.read(work).unwrap() else {
                 unreachable!()
             };

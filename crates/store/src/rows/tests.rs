@@ -47,8 +47,14 @@ fn a_wrong_row_in_a_buffer_is_neither_read_nor_copied_nor_drained() {
     let store = replayed(&folder);
     let stored = flip_recent(&store);
     store.rows.newest().write(Family::Short, &[(KEY, Some(&stored))], &[Family::Short.hash(KEY)]);
-    let chunk =
-        ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20, omission: None };
+    let chunk = ReadWork::Chunk {
+        copy: CopyId(0),
+        span: Span::data(),
+        cursor: None,
+        bytes: 1 << 20,
+        omission: None,
+        proves: true,
+    };
     assert!(matches!(balance(&store), Err(Error::WrongRow(_))));
     assert!(matches!(store.read(chunk), Err(Error::WrongRow(_))));
     let report = store.flush().unwrap_err();

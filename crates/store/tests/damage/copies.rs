@@ -109,8 +109,14 @@ fn a_block_of_a_copy_that_stays_bad_keeps_only_its_own_rows_lost() {
 /// The copy has two tables with all the rows, and then two with a tail of sixty. Returns how many rows stay lost.
 fn cost_of_a_lasting_flip_in_a_copy(file: &str, place: isize) -> usize {
     let mut disk = Disk::new();
-    let all =
-        ReadWork::Chunk { copy: CopyId(1), span: Span::data(), cursor: None, bytes: 1 << 20, omission: None };
+    let all = ReadWork::Chunk {
+        copy: CopyId(1),
+        span: Span::data(),
+        cursor: None,
+        bytes: 1 << 20,
+        omission: None,
+        proves: true,
+    };
     let Completion::Chunk { copy, rows, .. } = disk.store().read(all).unwrap() else { unreachable!() };
     let tail = BulkWork::StageTail(copy, vec![put(100..160, 2)]);
     for work in [BulkWork::StageChunk(copy, rows), tail, BulkWork::Seal(copy)] {

@@ -39,7 +39,14 @@ fn copy_any_span(store: &Store, random: &mut Rng) {
     let (span, bytes, mut cursor) = (any_span(random), [0, 5_000, 1 << 20][random.usize(..3)], None);
     for _ in 0..20 {
         match store
-            .read(ReadWork::Chunk { copy: CopyId(0), span: span.clone(), cursor, bytes, omission: None })
+            .read(ReadWork::Chunk {
+                copy: CopyId(0),
+                span: span.clone(),
+                cursor,
+                bytes,
+                omission: None,
+                proves: true,
+            })
             .unwrap()
         {
             Completion::Chunk { cursor: next @ Some(_), .. } => cursor = next,

@@ -41,8 +41,14 @@ fn change_block(disk: &mut Disk, table: &PathBuf, change: impl FnOnce(&mut [u8])
 }
 
 fn chunk(disk: &Disk) -> Result<Opaque, Error> {
-    let all =
-        ReadWork::Chunk { copy: CopyId(0), span: Span::data(), cursor: None, bytes: 1 << 20, omission: None };
+    let all = ReadWork::Chunk {
+        copy: CopyId(0),
+        span: Span::data(),
+        cursor: None,
+        bytes: 1 << 20,
+        omission: None,
+        proves: true,
+    };
     let Completion::Chunk { rows, .. } = disk.store().read(all)? else { unreachable!() };
     Ok(rows)
 }
@@ -123,6 +129,7 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_copy() {
                 cursor,
                 bytes,
                 omission: None,
+                proves: true,
             }) {
                 Ok(Completion::Chunk { cursor: next @ Some(_), .. }) => cursor = next,
                 end => break end.map(drop).expect_err("old rows were copied"),
@@ -300,6 +307,7 @@ fn a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy() {
             cursor: None,
             bytes: 1 << 20,
             omission: None,
+            proves: true,
         };
         let Completion::Chunk { rows, .. } = disk.store().read(work)? else { unreachable!() };
         first_row_after_a_copy(rows)

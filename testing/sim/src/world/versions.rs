@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_formats::newer_than;
 use tessera_map::{Change, ClusterVersion, Map};
-use tessera_protocol::disk::{BulkWork, JournalWork, StoreEdit, StoreWork};
+use tessera_protocol::disk::{BulkWork, JournalWork, StoreWork};
 use tessera_protocol::{Entry, Output};
 
 use super::{Happening, World};
@@ -51,7 +51,7 @@ impl World {
         for work in &output.store {
             let StoreWork::Write(batch) = work else { continue };
             for edit in &batch.edits {
-                if let StoreEdit::Write(writes) = edit {
+                if let Some(writes) = edit.writes() {
                     check(id, version, writes)?;
                 }
             }

@@ -9,7 +9,6 @@ use tessera_model::{Instant, Position};
 
 use super::{Fact, Held, Journal, OPEN_CAPACITY_MAX, Offset, Patience};
 use crate::Lanes;
-use crate::format::disk::StoreEdit;
 
 pub(super) struct Branch {
     /// The node's journal, as it was at the fork.
@@ -83,7 +82,7 @@ impl Journal {
         self.grown_bytes += std::mem::take(&mut branch.grown_bytes);
         self.count(std::mem::take(&mut branch.open.bytes));
         for edit in branch.open.edits.drain(..) {
-            if let StoreEdit::Write(writes) = &edit {
+            if let Some(writes) = edit.writes() {
                 branch.writes_bytes = writes.weight();
                 self.open.edits.push(edit);
             } else {

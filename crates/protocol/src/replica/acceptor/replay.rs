@@ -51,7 +51,7 @@ impl Voter<'_> {
             Fact::Evaluated(id, effect) => {
                 let share = records.open(context, id).share().expect("a short effect follows its body");
                 let at = effect.at;
-                effect.add_to(context.journal.writes(), share);
+                effect.add_to(context.journal.replayed_writes(), share);
                 executor.mark_evaluated(context, records, id, effect);
                 (id, Some(at))
             }
@@ -65,7 +65,7 @@ impl Voter<'_> {
             }
             Fact::Applied(effect) => {
                 let (id, at) = (effect.id, effect.at);
-                context.journal.writes().append(&effect.writes);
+                context.journal.replayed_writes().append(&effect.writes);
                 records.open(context, id);
                 executor.mark_applied(context, records, effect);
                 (id, Some(at))

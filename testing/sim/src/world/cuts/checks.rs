@@ -25,7 +25,9 @@ impl World {
                     .resolved
                     .add(&Region { span: mark.span.clone(), times: Timestamp(0)..mark.resolved });
             }
-            StoreEdit::Write(writes) if !self.archive.resolved.is_empty() && self.has_ledger() => {
+            StoreEdit::Write(writes) | StoreEdit::Rewrite(writes, _)
+                if !self.archive.resolved.is_empty() && self.has_ledger() =>
+            {
                 for (version, write) in writes.by_transaction().filter(|_| !self.monitor.wrong.contains(&id))
                 {
                     let cell = write.cell.to_cell();

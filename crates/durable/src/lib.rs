@@ -3,9 +3,9 @@
 //! A file is written as a draft, synced, and renamed, and then its folder is synced. So a reader or a crash finds all of
 //! the old contents or all of the new, and only the new once the call has returned.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// The permissions that a new file usually gets, before the umask.
@@ -14,7 +14,8 @@ const USUAL_MODE: u32 = 0o666;
 pub struct Contents<'a> {
     pub path: PathBuf,
     pub bytes: &'a [u8],
-    /// Its permissions, before the umask.
+    /// A new file's permissions, before the umask. If they are narrower than usual, it matters who may read the file, so one
+    /// that is replaced keeps its owner, group and permissions.
     pub mode: u32,
 }
 
@@ -53,7 +54,19 @@ impl Contents<'_> {
             .create_new(is_restricted)
             .mode(self.mode)
             .open(self.draft())?;
+        if is_restricted && let Ok(old) = fs::metadata(&self.path) {
+            keep_readers(&draft, &old)?;
+        }
         fill(draft, self.bytes)
+    }
+}
+
+fn keep_readers(draft: &File, old: &Metadata) -> io::Result<()> {
+    match fchown(draft, Some(old.uid()), Some(old.gid())) {
+        Ok(()) => draft.set_permissions(old.permissions()),
+        // Only root can give a file away. Under another group, the old permissions would let others in.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        Err(error) => Err(error),
     }
 }
 

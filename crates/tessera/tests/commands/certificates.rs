@@ -1,7 +1,7 @@
 //! Certificates change under a running cluster.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::time::Duration;
 
@@ -97,6 +97,26 @@ async fn an_open_connection_ends_with_its_certificate() {
     dev.certify("admin visitor --valid-for 8s");
     open_connection(&dev, "visitor").await.await;
     dev.run_as("visitor", "status").fails(78, "expired");
+}
+
+#[test]
+fn a_renewal_keeps_who_may_read_the_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let cert = |line| tessera(&format!("cert {line} --dir {}", folder.path().display())).succeeds();
+    cert("ca");
+    cert("node n1 --host localhost");
+    let files = ["tls.key", "tls.crt", "ca.crt"].map(|name| folder.path().join("n1").join(name));
+    for file in &files {
+        fs::set_permissions(file, fs::Permissions::from_mode(0o440)).unwrap();
+        if rustix::process::geteuid().is_root() {
+            chown(file, Some(65532), Some(65533)).unwrap();
+        }
+    }
+    let readers = || files.each_ref().map(|it| it.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap());
+    let (before, key) = (readers(), fs::read(&files[0]).unwrap());
+    cert("node n1 --host localhost");
+    assert_eq!(readers(), before);
+    assert_ne!(fs::read(&files[0]).unwrap(), key);
 }
 
 #[test]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"os"
 	"path/filepath"
@@ -51,7 +52,7 @@ func (c *certificates) reload() error {
 	if err != nil {
 		return err
 	}
-	own, err := tls.X509KeyPair(chain, key)
+	own, err := tls.X509KeyPair(ownFirst(chain), key)
 	if err != nil {
 		return err
 	}
@@ -70,6 +71,19 @@ func (c *certificates) reload() error {
 		VerifyConnection: c.requireRole,
 	})
 	return nil
+}
+
+// ownFirst puts the holder's certificate before its authorities', since some of those hand it out last.
+func ownFirst(chain []byte) []byte {
+	var own, authorities []byte
+	for block, rest := pem.Decode(chain); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.IsCA {
+			authorities = append(authorities, pem.EncodeToMemory(block)...)
+		} else {
+			own = append(own, pem.EncodeToMemory(block)...)
+		}
+	}
+	return append(own, authorities...)
 }
 
 // readPEM leaves out byte-order marks. A bundle has one for each file that was joined.

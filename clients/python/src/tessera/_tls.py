@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import contextlib
 import random
+import re
 import socket
 import ssl
 from codecs import BOM_UTF8
 from dataclasses import dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from time import monotonic
 from urllib.parse import urlsplit
 
@@ -23,11 +25,14 @@ HANDSHAKE_TIMEOUT = 2.0
 HEAD_START = 0.5
 # For so long the servers behind a balancer are met one after another, before gRPC tries again.
 ROUND_TIME_MAX = 1.0
+CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL)
 
 
 @dataclass(frozen=True, slots=True)
 class Loaded:
     files: list[bytes]
+    chain: bytes
+    """With the holder's own certificate first."""
     context: ssl.SSLContext
     met: dict[tuple[str, ...], set[bytes]]
     """The certificates that have passed under these authorities, by address and roles."""
@@ -44,10 +49,11 @@ class Credentials:
         try:
             files = self._read()
             if loaded is None or loaded.files != files:
-                context = self._context(files[0])
+                chain = _own_first(files[2])
+                context = self._context(files[0], chain, is_reordered=chain != files[2])
                 if loaded is None or self._read() == files:
                     met = loaded.met if loaded and loaded.files[0] == files[0] else {}
-                    self._loaded = loaded = Loaded(files, context, met)
+                    self._loaded = loaded = Loaded(files, chain, context, met)
         except OSError as error:
             if loaded is None:
                 raise OSError(f"the certificates in {self._folder} cannot be used: {error}") from error
@@ -58,7 +64,7 @@ class Credentials:
         names = "ca.crt", "tls.key", "tls.crt"
         return [(self._folder / name).read_bytes().replace(BOM_UTF8, b"") for name in names]
 
-    def _context(self, authorities: bytes) -> ssl.SSLContext:
+    def _context(self, authorities: bytes, chain: bytes, is_reordered: bool) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         # gRPC does that for each connection.
@@ -68,7 +74,11 @@ class Credentials:
         context.set_alpn_protocols(["h2"])
         # An empty text would raise another error than a file without a certificate does.
         context.load_verify_locations(cadata=authorities.decode("ascii", "ignore") + "\n")
-        context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key", password="")
+        # It reads only files, and a container may have nowhere to write one.
+        with TemporaryDirectory() if is_reordered else contextlib.nullcontext(self._folder) as folder:
+            if is_reordered:
+                Path(folder, "tls.crt").write_bytes(chain)
+            context.load_cert_chain(Path(folder, "tls.crt"), self._folder / "tls.key", password="")
         return context
 
 
@@ -99,7 +109,7 @@ class Pins:
             self._meet_all()
         self._has_pinned = True
         pinned = "".join(map(ssl.DER_cert_to_PEM_cert, self._met.copy()))
-        return grpc.ssl_channel_credentials(pinned.encode(), *loaded.files[1:])
+        return grpc.ssl_channel_credentials(pinned.encode(), loaded.files[1], loaded.chain)
 
     def _meet_all(self) -> None:
         try:
@@ -138,6 +148,19 @@ class Pins:
         is_known = certificate in self._met
         self._met.add(certificate)
         return int(is_known)
+
+
+def _own_first(chain: bytes) -> bytes:
+    """Some authorities put the holder's own certificate last."""
+    certificates = CERTIFICATE.findall(chain)
+    ordered = sorted(certificates, key=_is_authority)
+    return chain if ordered == certificates else b"\n".join(ordered)
+
+
+def _is_authority(certificate: bytes) -> bool:
+    store = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    store.load_verify_locations(cadata=certificate.decode("ascii", "ignore"))
+    return bool(store.get_ca_certs())
 
 
 def is_unpinned(message: str) -> bool:

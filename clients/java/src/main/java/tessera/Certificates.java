@@ -51,6 +51,8 @@ final class Certificates {
       return GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
           .protocols("TLSv1.3")
           .trustManager(authorities())
+          // The default type takes only a chain in which each certificate issued the one before it.
+          .keyStoreType("JKS")
           .keyManager(holder.key(), holder.chain())
           .build();
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

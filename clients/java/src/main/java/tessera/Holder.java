@@ -12,6 +12,8 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** A private key and the chain of certificates that it belongs to. */
@@ -46,11 +48,13 @@ record Holder(PrivateKey key, List<X509Certificate> chain) {
   /** Netty lends its readers of PEM only to subclasses. */
   private abstract static class Pem extends SslContext {
     static Holder read(Path folder) throws IOException, GeneralSecurityException {
+      X509Certificate[] chain =
+          toX509Certificates(new ByteArrayInputStream(PemFile.read(folder.resolve("tls.crt"))));
+      // Some authorities put the holder's own last.
+      Arrays.sort(chain, Comparator.comparing(one -> one.getBasicConstraints() >= 0));
       return new Holder(
           toPrivateKey(new ByteArrayInputStream(PemFile.read(folder.resolve("tls.key"))), null),
-          List.of(
-              toX509Certificates(
-                  new ByteArrayInputStream(PemFile.read(folder.resolve("tls.crt"))))));
+          List.of(chain));
     }
   }
 }

@@ -96,7 +96,8 @@ pub fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-fn sync_name(path: &Path) -> io::Result<()> {
+/// Makes the name of a file or folder durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
     match std::path::absolute(path)?.parent().map_or(Ok(()), sync_folder) {
         // A folder that may not be read cannot be synced alone.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::sync(),

@@ -5,13 +5,17 @@ import math
 import random
 import re
 import shutil
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from playwright.sync_api import Browser, BrowserContext, Page, expect, sync_playwright
 
 from cluster import PATIENCE, ROOT, Cluster, eventually
+from tessera import Client, Scan
 
 expect.set_options(timeout=PATIENCE * 1000)
 
@@ -81,16 +85,60 @@ def test_a_key_is_shown_as_text(page: Page, three: Cluster) -> None:
     expect(page.locator("#tip")).to_contain_text("from <img/src=x>")
 
 
-def test_an_admin_sees_the_whole_of_a_cluster_with_tls(browser: Browser, secured: Cluster) -> None:
-    assert secured.admin
-    url, certs = secured.url("n2"), secured.admin
-    with browser.new_context(
+def showing(browser: Browser, url: str, certs: Path) -> BrowserContext:
+    return browser.new_context(
         ignore_https_errors=True,
         client_certificates=[{"origin": url, "certPath": certs / "tls.crt", "keyPath": certs / "tls.key"}],
-    ) as context:
+    )
+
+
+def test_an_admin_sees_the_whole_of_a_cluster_with_tls(browser: Browser, secured: Cluster) -> None:
+    assert secured.admin
+    with showing(browser, url := secured.url("n2"), secured.admin) as context:
         page = context.new_page()
         page.goto(url)
         expect(page.locator(".node.serving")).to_have_count(3)
+
+
+def test_top_shows_callers_to_a_watcher_and_keys_only_to_an_admin(browser: Browser, secured: Cluster) -> None:
+    assert secured.admin
+    url, oncall, stop = secured.url("n1"), secured.certify("watch oncall"), threading.Event()
+    wallet = secured.certify("read-write wallet --prefix=")
+    secured.spawn(f"bench transfer --accounts 2000 --skew merchant --rate 300 --seconds 120 --certs {wallet}")
+
+    def report() -> None:
+        certs = secured.certify("read-only reports --prefix=")
+        with Client(secured.addresses, certs=certs, timeout=PATIENCE) as client:
+            while not stop.wait(0.2):
+                list(client.scan(Scan.prefix("acct/")))
+                list(client.scan(Scan.prefix("<img/src=x>")))
+
+    with ThreadPoolExecutor() as pool, showing(browser, url, secured.admin) as context:
+        pool.submit(report)
+        try:
+            page = context.new_page()
+            page.goto(url)
+            page.get_by_role("link", name="Top").click()
+            expect(page.locator("#top-callers tr").nth(1)).to_contain_text("reports")
+            expect(page.locator("#top-keys tr").nth(1)).to_contain_text(re.compile("acct/.*wallet"))
+            expect(page.locator("#top-spans tr").nth(1)).to_contain_text(re.compile("to acct0.*reports"))
+            expect(page.locator("#top-spans")).to_contain_text("<img/src=x> to")
+            with secured.frozen("n3"):
+                expect(page.locator("#top-source")).to_contain_text("No figures from n3.")
+                photograph(page, "top")
+            page.get_by_role("link", name="Cluster").click()
+            expect(page.locator(".node.serving")).to_have_count(3)
+
+            with showing(browser, url, oncall) as watching:
+                page = watching.new_page()
+                page.goto(f"{url}/#top")
+                expect(page.locator("#top-callers")).to_contain_text("reports")
+                expect(page.locator("#top-keys")).to_have_text("Your certificate may not see keys")
+            assert "acct/" not in secured.get("n1", "/top.json", oncall)[1]
+            assert [secured.get("n1", "/top.json", certs)[0] for certs in (None, wallet)] == [401, 403]
+            assert not [series for series in secured.metrics("n1") if re.search("acct/|reports", series)]
+        finally:
+            stop.set()
 
 
 def test_a_thousand_nodes_fit_on_one_screen(page: Page, three: Cluster) -> None:

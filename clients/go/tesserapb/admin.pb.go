@@ -140,6 +140,58 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
+type Measure int32
+
+const (
+	Measure_MEASURE_UNSPECIFIED Measure = 0
+	Measure_MEASURE_REQUESTS    Measure = 1
+	Measure_MEASURE_ROWS        Measure = 2
+	Measure_MEASURE_BYTES       Measure = 3
+)
+
+// Enum value maps for Measure.
+var (
+	Measure_name = map[int32]string{
+		0: "MEASURE_UNSPECIFIED",
+		1: "MEASURE_REQUESTS",
+		2: "MEASURE_ROWS",
+		3: "MEASURE_BYTES",
+	}
+	Measure_value = map[string]int32{
+		"MEASURE_UNSPECIFIED": 0,
+		"MEASURE_REQUESTS":    1,
+		"MEASURE_ROWS":        2,
+		"MEASURE_BYTES":       3,
+	}
+)
+
+func (x Measure) Enum() *Measure {
+	p := new(Measure)
+	*p = x
+	return p
+}
+
+func (x Measure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Measure) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessera_v1_admin_proto_enumTypes[2].Descriptor()
+}
+
+func (Measure) Type() protoreflect.EnumType {
+	return &file_tessera_v1_admin_proto_enumTypes[2]
+}
+
+func (x Measure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Measure.Descriptor instead.
+func (Measure) EnumDescriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
 type Finding int32
 
 const (
@@ -179,11 +231,11 @@ func (x Finding) String() string {
 }
 
 func (Finding) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessera_v1_admin_proto_enumTypes[2].Descriptor()
+	return file_tessera_v1_admin_proto_enumTypes[3].Descriptor()
 }
 
 func (Finding) Type() protoreflect.EnumType {
-	return &file_tessera_v1_admin_proto_enumTypes[2]
+	return &file_tessera_v1_admin_proto_enumTypes[3]
 }
 
 func (x Finding) Number() protoreflect.EnumNumber {
@@ -192,7 +244,7 @@ func (x Finding) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Finding.Descriptor instead.
 func (Finding) EnumDescriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 type TunnelRequest struct {
@@ -2358,6 +2410,9 @@ type RequestTrace struct {
 	TookUs        uint64                  `protobuf:"varint,5,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
 	Stages        []*TimeSpent            `protobuf:"bytes,6,rep,name=stages,proto3" json:"stages,omitempty"`
 	Attempts      []*RequestTrace_Attempt `protobuf:"bytes,7,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Caller        string                  `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
+	From          string                  `protobuf:"bytes,9,opt,name=from,proto3" json:"from,omitempty"`
+	Scans         []*RequestTrace_Span    `protobuf:"bytes,10,rep,name=scans,proto3" json:"scans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2437,6 +2492,27 @@ func (x *RequestTrace) GetStages() []*TimeSpent {
 func (x *RequestTrace) GetAttempts() []*RequestTrace_Attempt {
 	if x != nil {
 		return x.Attempts
+	}
+	return nil
+}
+
+func (x *RequestTrace) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *RequestTrace) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *RequestTrace) GetScans() []*RequestTrace_Span {
+	if x != nil {
+		return x.Scans
 	}
 	return nil
 }
@@ -2613,6 +2689,294 @@ func (x *WaitsResponse) GetHeldUp() []*TimeSpent {
 	return nil
 }
 
+type TopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Order         Measure                `protobuf:"varint,2,opt,name=order,proto3,enum=tessera.v1.Measure" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopRequest) Reset() {
+	*x = TopRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopRequest) ProtoMessage() {}
+
+func (x *TopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
+func (*TopRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *TopRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *TopRequest) GetOrder() Measure {
+	if x != nil {
+		return x.Order
+	}
+	return Measure_MEASURE_UNSPECIFIED
+}
+
+type TopResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Total         *Usage                 `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	Callers       []*TopEntry            `protobuf:"bytes,3,rep,name=callers,proto3" json:"callers,omitempty"`
+	Keys          []*TopEntry            `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Spans         []*TopEntry            `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopResponse) Reset() {
+	*x = TopResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopResponse) ProtoMessage() {}
+
+func (x *TopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
+func (*TopResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *TopResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TopResponse) GetTotal() *Usage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *TopResponse) GetCallers() []*TopEntry {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+func (x *TopResponse) GetKeys() []*TopEntry {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *TopResponse) GetSpans() []*TopEntry {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      float64                `protobuf:"fixed64,1,opt,name=requests,proto3" json:"requests,omitempty"`
+	Writes        float64                `protobuf:"fixed64,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	Scans         float64                `protobuf:"fixed64,3,opt,name=scans,proto3" json:"scans,omitempty"`
+	Rows          float64                `protobuf:"fixed64,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes         float64                `protobuf:"fixed64,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Usage) GetRequests() float64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Usage) GetWrites() float64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Usage) GetScans() float64 {
+	if x != nil {
+		return x.Scans
+	}
+	return 0
+}
+
+func (x *Usage) GetRows() float64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Usage) GetBytes() float64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type TopEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Reverse       bool                   `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Usage         *Usage                 `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
+	Source        string                 `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	SourceShare   float64                `protobuf:"fixed64,6,opt,name=source_share,json=sourceShare,proto3" json:"source_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopEntry) Reset() {
+	*x = TopEntry{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopEntry) ProtoMessage() {}
+
+func (x *TopEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopEntry.ProtoReflect.Descriptor instead.
+func (*TopEntry) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *TopEntry) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *TopEntry) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *TopEntry) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *TopEntry) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *TopEntry) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *TopEntry) GetSourceShare() float64 {
+	if x != nil {
+		return x.SourceShare
+	}
+	return 0
+}
+
 type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -2641,7 +3005,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +3017,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[33]
+	mi := &file_tessera_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +3030,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -2937,7 +3301,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3313,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[34]
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3326,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Archive) GetUrl() string {
@@ -2987,7 +3351,7 @@ type StopBackup struct {
 
 func (x *StopBackup) Reset() {
 	*x = StopBackup{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3363,7 @@ func (x *StopBackup) String() string {
 func (*StopBackup) ProtoMessage() {}
 
 func (x *StopBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[35]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3376,7 @@ func (x *StopBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopBackup.ProtoReflect.Descriptor instead.
 func (*StopBackup) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type PurgeRequest struct {
@@ -3027,7 +3391,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3403,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[36]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3416,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PurgeRequest) GetPrefix() []byte {
@@ -3092,7 +3456,7 @@ type PurgeResponse struct {
 
 func (x *PurgeResponse) Reset() {
 	*x = PurgeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3468,7 @@ func (x *PurgeResponse) String() string {
 func (*PurgeResponse) ProtoMessage() {}
 
 func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[37]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3481,7 @@ func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeResponse.ProtoReflect.Descriptor instead.
 func (*PurgeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PurgeResponse) GetKept() []string {
@@ -3139,7 +3503,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3515,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3528,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -3203,7 +3567,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3579,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3592,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type CutNowRequest struct {
@@ -3239,7 +3603,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3615,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3628,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type CutNowResponse struct {
@@ -3276,7 +3640,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3652,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3665,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -3322,7 +3686,7 @@ type ConfirmCutRequest struct {
 
 func (x *ConfirmCutRequest) Reset() {
 	*x = ConfirmCutRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3698,7 @@ func (x *ConfirmCutRequest) String() string {
 func (*ConfirmCutRequest) ProtoMessage() {}
 
 func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3711,7 @@ func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCutRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConfirmCutRequest) GetArchive() *Archive {
@@ -3379,7 +3743,7 @@ type ConfirmCutResponse struct {
 
 func (x *ConfirmCutResponse) Reset() {
 	*x = ConfirmCutResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3755,7 @@ func (x *ConfirmCutResponse) String() string {
 func (*ConfirmCutResponse) ProtoMessage() {}
 
 func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3768,7 @@ func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type FindWritesRequest struct {
@@ -3417,7 +3781,7 @@ type FindWritesRequest struct {
 
 func (x *FindWritesRequest) Reset() {
 	*x = FindWritesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3793,7 @@ func (x *FindWritesRequest) String() string {
 func (*FindWritesRequest) ProtoMessage() {}
 
 func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3806,7 @@ func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesRequest.ProtoReflect.Descriptor instead.
 func (*FindWritesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FindWritesRequest) GetDebtors() []uint32 {
@@ -3471,7 +3835,7 @@ type FindWritesResponse struct {
 
 func (x *FindWritesResponse) Reset() {
 	*x = FindWritesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3847,7 @@ func (x *FindWritesResponse) String() string {
 func (*FindWritesResponse) ProtoMessage() {}
 
 func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3860,7 @@ func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesResponse.ProtoReflect.Descriptor instead.
 func (*FindWritesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FindWritesResponse) GetSecured() []*Region {
@@ -3539,7 +3903,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3915,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3928,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Region) GetStart() []byte {
@@ -3605,7 +3969,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3981,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3994,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -3655,7 +4019,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +4031,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +4044,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type LoadRequest struct {
@@ -3697,7 +4061,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +4073,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +4086,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -3779,7 +4143,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +4155,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +4168,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -3846,7 +4210,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4222,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4235,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -3904,7 +4268,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4280,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4293,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -3949,7 +4313,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4325,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4338,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -4009,7 +4373,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4385,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4398,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -4163,7 +4527,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4539,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4552,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KeptRows) GetName() string {
@@ -4216,7 +4580,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4592,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4605,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -4275,7 +4639,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +4651,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4664,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -4326,7 +4690,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4702,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4715,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -4370,7 +4734,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4746,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4759,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -4415,7 +4779,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4791,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4804,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -4469,7 +4833,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4845,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4858,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -4535,7 +4899,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4911,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4924,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -4587,7 +4951,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +4963,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +4976,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -4650,7 +5014,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +5026,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +5039,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -4778,7 +5142,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4790,7 +5154,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4803,7 +5167,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -4823,7 +5187,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +5199,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +5212,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -4876,7 +5240,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +5252,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +5265,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -4938,7 +5302,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5314,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5327,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -5011,7 +5375,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5387,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,6 +5417,58 @@ func (x *StuckAttempt_Id) GetUuid() []byte {
 	return nil
 }
 
+type RequestTrace_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestTrace_Span) Reset() {
+	*x = RequestTrace_Span{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestTrace_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestTrace_Span) ProtoMessage() {}
+
+func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestTrace_Span.ProtoReflect.Descriptor instead.
+func (*RequestTrace_Span) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 0}
+}
+
+func (x *RequestTrace_Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RequestTrace_Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type RequestTrace_Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5064,7 +5480,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5492,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5505,7 @@ func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestTrace_Attempt.ProtoReflect.Descriptor instead.
 func (*RequestTrace_Attempt) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *RequestTrace_Attempt) GetId() []byte {
@@ -5125,7 +5541,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5553,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5566,7 @@ func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestTrace_Event.ProtoReflect.Descriptor instead.
 func (*RequestTrace_Event) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 1}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *RequestTrace_Event) GetAtUs() uint64 {
@@ -5385,7 +5801,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"_within_ms\"A\n" +
 	"\rTraceResponse\x120\n" +
-	"\x06traces\x18\x01 \x03(\v2\x18.tessera.v1.RequestTraceR\x06traces\"\xd6\x03\n" +
+	"\x06traces\x18\x01 \x03(\v2\x18.tessera.v1.RequestTraceR\x06traces\"\xe7\x04\n" +
 	"\fRequestTrace\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\fR\x04uuid\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
@@ -5393,7 +5809,14 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x0farrived_unix_ns\x18\x04 \x01(\x04R\rarrivedUnixNs\x12\x17\n" +
 	"\atook_us\x18\x05 \x01(\x04R\x06tookUs\x12-\n" +
 	"\x06stages\x18\x06 \x03(\v2\x15.tessera.v1.TimeSpentR\x06stages\x12<\n" +
-	"\battempts\x18\a \x03(\v2 .tessera.v1.RequestTrace.AttemptR\battempts\x1am\n" +
+	"\battempts\x18\a \x03(\v2 .tessera.v1.RequestTrace.AttemptR\battempts\x12\x16\n" +
+	"\x06caller\x18\b \x01(\tR\x06caller\x12\x12\n" +
+	"\x04from\x18\t \x01(\tR\x04from\x123\n" +
+	"\x05scans\x18\n" +
+	" \x03(\v2\x1d.tessera.v1.RequestTrace.SpanR\x05scans\x1a.\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x1am\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x126\n" +
@@ -5417,7 +5840,30 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\battempts\x18\x03 \x03(\fR\battempts\"p\n" +
 	"\rWaitsResponse\x12/\n" +
 	"\alongest\x18\x01 \x03(\v2\x15.tessera.v1.TimeSpentR\alongest\x12.\n" +
-	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"\xb8\x05\n" +
+	"\aheld_up\x18\x02 \x03(\v2\x15.tessera.v1.TimeSpentR\x06heldUp\"M\n" +
+	"\n" +
+	"TopRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12)\n" +
+	"\x05order\x18\x02 \x01(\x0e2\x13.tessera.v1.MeasureR\x05order\"\xd0\x01\n" +
+	"\vTopResponse\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x05total\x18\x02 \x01(\v2\x11.tessera.v1.UsageR\x05total\x12.\n" +
+	"\acallers\x18\x03 \x03(\v2\x14.tessera.v1.TopEntryR\acallers\x12(\n" +
+	"\x04keys\x18\x04 \x03(\v2\x14.tessera.v1.TopEntryR\x04keys\x12*\n" +
+	"\x05spans\x18\x05 \x03(\v2\x14.tessera.v1.TopEntryR\x05spans\"{\n" +
+	"\x05Usage\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\x01R\brequests\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x14\n" +
+	"\x05scans\x18\x03 \x01(\x01R\x05scans\x12\x12\n" +
+	"\x04rows\x18\x04 \x01(\x01R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x01R\x05bytes\"\xb0\x01\n" +
+	"\bTopEntry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x18\n" +
+	"\areverse\x18\x03 \x01(\bR\areverse\x12'\n" +
+	"\x05usage\x18\x04 \x01(\v2\x11.tessera.v1.UsageR\x05usage\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\x12!\n" +
+	"\fsource_share\x18\x06 \x01(\x01R\vsourceShare\"\xb8\x05\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -5609,13 +6055,18 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x11CONDITION_DAMAGED\x10\x05\x12\x14\n" +
 	"\x10CONDITION_HALTED\x10\n" +
 	"\x12\x16\n" +
-	"\x12CONDITION_DISPUTED\x10\v*w\n" +
+	"\x12CONDITION_DISPUTED\x10\v*]\n" +
+	"\aMeasure\x12\x17\n" +
+	"\x13MEASURE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10MEASURE_REQUESTS\x10\x01\x12\x10\n" +
+	"\fMEASURE_ROWS\x10\x02\x12\x11\n" +
+	"\rMEASURE_BYTES\x10\x03*w\n" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\x8d\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xc5\n" +
 	"\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
@@ -5625,7 +6076,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06Report\x12\x19.tessera.v1.ReportRequest\x1a\x1a.tessera.v1.ReportResponse\x12<\n" +
 	"\x05Stuck\x12\x18.tessera.v1.StuckRequest\x1a\x19.tessera.v1.StuckResponse\x12<\n" +
 	"\x05Trace\x12\x18.tessera.v1.TraceRequest\x1a\x19.tessera.v1.TraceResponse\x12<\n" +
-	"\x05Waits\x12\x18.tessera.v1.WaitsRequest\x1a\x19.tessera.v1.WaitsResponse\x12?\n" +
+	"\x05Waits\x12\x18.tessera.v1.WaitsRequest\x1a\x19.tessera.v1.WaitsResponse\x126\n" +
+	"\x03Top\x12\x16.tessera.v1.TopRequest\x1a\x17.tessera.v1.TopResponse\x12?\n" +
 	"\x06Change\x12\x19.tessera.v1.ChangeRequest\x1a\x1a.tessera.v1.ChangeResponse\x12B\n" +
 	"\aConfirm\x12\x1a.tessera.v1.ConfirmRequest\x1a\x1b.tessera.v1.ConfirmResponse\x12E\n" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
@@ -5656,178 +6108,193 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tessera_v1_admin_proto_rawDescData
 }
 
-var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
-	(Finding)(0),                 // 2: tessera.v1.Finding
-	(*TunnelRequest)(nil),        // 3: tessera.v1.TunnelRequest
-	(*TunnelResponse)(nil),       // 4: tessera.v1.TunnelResponse
-	(*Profile)(nil),              // 5: tessera.v1.Profile
-	(*IdentifyRequest)(nil),      // 6: tessera.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),     // 7: tessera.v1.IdentifyResponse
-	(*FoundRequest)(nil),         // 8: tessera.v1.FoundRequest
-	(*FoundResponse)(nil),        // 9: tessera.v1.FoundResponse
-	(*RoutingRequest)(nil),       // 10: tessera.v1.RoutingRequest
-	(*RoutingResponse)(nil),      // 11: tessera.v1.RoutingResponse
-	(*NodeRoute)(nil),            // 12: tessera.v1.NodeRoute
-	(*RangeRoute)(nil),           // 13: tessera.v1.RangeRoute
-	(*StatusRequest)(nil),        // 14: tessera.v1.StatusRequest
-	(*StatusResponse)(nil),       // 15: tessera.v1.StatusResponse
-	(*ReportRequest)(nil),        // 16: tessera.v1.ReportRequest
-	(*ReportResponse)(nil),       // 17: tessera.v1.ReportResponse
-	(*HotKey)(nil),               // 18: tessera.v1.HotKey
-	(*ArchiveReport)(nil),        // 19: tessera.v1.ArchiveReport
-	(*ArchivedSpan)(nil),         // 20: tessera.v1.ArchivedSpan
-	(*Base)(nil),                 // 21: tessera.v1.Base
-	(*QuietPeer)(nil),            // 22: tessera.v1.QuietPeer
-	(*RangeReport)(nil),          // 23: tessera.v1.RangeReport
-	(*DisputedRow)(nil),          // 24: tessera.v1.DisputedRow
-	(*Dispute)(nil),              // 25: tessera.v1.Dispute
-	(*CopyProgress)(nil),         // 26: tessera.v1.CopyProgress
-	(*StuckRequest)(nil),         // 27: tessera.v1.StuckRequest
-	(*StuckResponse)(nil),        // 28: tessera.v1.StuckResponse
-	(*StuckAttempt)(nil),         // 29: tessera.v1.StuckAttempt
-	(*TraceRequest)(nil),         // 30: tessera.v1.TraceRequest
-	(*TraceResponse)(nil),        // 31: tessera.v1.TraceResponse
-	(*RequestTrace)(nil),         // 32: tessera.v1.RequestTrace
-	(*TimeSpent)(nil),            // 33: tessera.v1.TimeSpent
-	(*WaitsRequest)(nil),         // 34: tessera.v1.WaitsRequest
-	(*WaitsResponse)(nil),        // 35: tessera.v1.WaitsResponse
-	(*ChangeRequest)(nil),        // 36: tessera.v1.ChangeRequest
-	(*Archive)(nil),              // 37: tessera.v1.Archive
-	(*StopBackup)(nil),           // 38: tessera.v1.StopBackup
-	(*PurgeRequest)(nil),         // 39: tessera.v1.PurgeRequest
-	(*PurgeResponse)(nil),        // 40: tessera.v1.PurgeResponse
-	(*ProbeArchiveRequest)(nil),  // 41: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil), // 42: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),        // 43: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),       // 44: tessera.v1.CutNowResponse
-	(*ConfirmCutRequest)(nil),    // 45: tessera.v1.ConfirmCutRequest
-	(*ConfirmCutResponse)(nil),   // 46: tessera.v1.ConfirmCutResponse
-	(*FindWritesRequest)(nil),    // 47: tessera.v1.FindWritesRequest
-	(*FindWritesResponse)(nil),   // 48: tessera.v1.FindWritesResponse
-	(*Region)(nil),               // 49: tessera.v1.Region
-	(*WriteBaseRequest)(nil),     // 50: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 51: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),          // 52: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),          // 53: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),         // 54: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),       // 55: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 56: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 57: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 58: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 59: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 60: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 61: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 62: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 63: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 64: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 65: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 66: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 67: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 68: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 69: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 70: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 71: tessera.v1.ComparedReplica
-	nil,                          // 72: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 73: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 74: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 75: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Attempt)(nil), // 76: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 77: tessera.v1.RequestTrace.Event
+	(Measure)(0),                 // 2: tessera.v1.Measure
+	(Finding)(0),                 // 3: tessera.v1.Finding
+	(*TunnelRequest)(nil),        // 4: tessera.v1.TunnelRequest
+	(*TunnelResponse)(nil),       // 5: tessera.v1.TunnelResponse
+	(*Profile)(nil),              // 6: tessera.v1.Profile
+	(*IdentifyRequest)(nil),      // 7: tessera.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),     // 8: tessera.v1.IdentifyResponse
+	(*FoundRequest)(nil),         // 9: tessera.v1.FoundRequest
+	(*FoundResponse)(nil),        // 10: tessera.v1.FoundResponse
+	(*RoutingRequest)(nil),       // 11: tessera.v1.RoutingRequest
+	(*RoutingResponse)(nil),      // 12: tessera.v1.RoutingResponse
+	(*NodeRoute)(nil),            // 13: tessera.v1.NodeRoute
+	(*RangeRoute)(nil),           // 14: tessera.v1.RangeRoute
+	(*StatusRequest)(nil),        // 15: tessera.v1.StatusRequest
+	(*StatusResponse)(nil),       // 16: tessera.v1.StatusResponse
+	(*ReportRequest)(nil),        // 17: tessera.v1.ReportRequest
+	(*ReportResponse)(nil),       // 18: tessera.v1.ReportResponse
+	(*HotKey)(nil),               // 19: tessera.v1.HotKey
+	(*ArchiveReport)(nil),        // 20: tessera.v1.ArchiveReport
+	(*ArchivedSpan)(nil),         // 21: tessera.v1.ArchivedSpan
+	(*Base)(nil),                 // 22: tessera.v1.Base
+	(*QuietPeer)(nil),            // 23: tessera.v1.QuietPeer
+	(*RangeReport)(nil),          // 24: tessera.v1.RangeReport
+	(*DisputedRow)(nil),          // 25: tessera.v1.DisputedRow
+	(*Dispute)(nil),              // 26: tessera.v1.Dispute
+	(*CopyProgress)(nil),         // 27: tessera.v1.CopyProgress
+	(*StuckRequest)(nil),         // 28: tessera.v1.StuckRequest
+	(*StuckResponse)(nil),        // 29: tessera.v1.StuckResponse
+	(*StuckAttempt)(nil),         // 30: tessera.v1.StuckAttempt
+	(*TraceRequest)(nil),         // 31: tessera.v1.TraceRequest
+	(*TraceResponse)(nil),        // 32: tessera.v1.TraceResponse
+	(*RequestTrace)(nil),         // 33: tessera.v1.RequestTrace
+	(*TimeSpent)(nil),            // 34: tessera.v1.TimeSpent
+	(*WaitsRequest)(nil),         // 35: tessera.v1.WaitsRequest
+	(*WaitsResponse)(nil),        // 36: tessera.v1.WaitsResponse
+	(*TopRequest)(nil),           // 37: tessera.v1.TopRequest
+	(*TopResponse)(nil),          // 38: tessera.v1.TopResponse
+	(*Usage)(nil),                // 39: tessera.v1.Usage
+	(*TopEntry)(nil),             // 40: tessera.v1.TopEntry
+	(*ChangeRequest)(nil),        // 41: tessera.v1.ChangeRequest
+	(*Archive)(nil),              // 42: tessera.v1.Archive
+	(*StopBackup)(nil),           // 43: tessera.v1.StopBackup
+	(*PurgeRequest)(nil),         // 44: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),        // 45: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),  // 46: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil), // 47: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),        // 48: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),       // 49: tessera.v1.CutNowResponse
+	(*ConfirmCutRequest)(nil),    // 50: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),   // 51: tessera.v1.ConfirmCutResponse
+	(*FindWritesRequest)(nil),    // 52: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),   // 53: tessera.v1.FindWritesResponse
+	(*Region)(nil),               // 54: tessera.v1.Region
+	(*WriteBaseRequest)(nil),     // 55: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),    // 56: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),          // 57: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),          // 58: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),         // 59: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),       // 60: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),      // 61: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),      // 62: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),             // 63: tessera.v1.KeptRows
+	(*TrustedLife)(nil),          // 64: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),         // 65: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),              // 66: tessera.v1.Orphans
+	(*OverruleResponse)(nil),     // 67: tessera.v1.OverruleResponse
+	(*Finalize)(nil),             // 68: tessera.v1.Finalize
+	(*MoveRange)(nil),            // 69: tessera.v1.MoveRange
+	(*CancelMove)(nil),           // 70: tessera.v1.CancelMove
+	(*MergeRanges)(nil),          // 71: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),       // 72: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),       // 73: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),       // 74: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),      // 75: tessera.v1.CompareResponse
+	(*ComparedReplica)(nil),      // 76: tessera.v1.ComparedReplica
+	nil,                          // 77: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 78: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 79: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 80: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),    // 81: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil), // 82: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 83: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
-	12, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
-	13, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	72, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
-	22, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
-	23, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	73, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
-	19, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	74, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
-	18, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
-	20, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
-	21, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
+	6,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
+	13, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
+	14, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
+	77, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	23, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
+	24, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
+	78, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	20, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
+	79, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	19, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
+	21, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
+	22, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
 	1,  // 12: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
-	26, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
-	25, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
-	24, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
+	27, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
+	26, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
+	25, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
 	0,  // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
-	29, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	75, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
-	32, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
-	33, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	76, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	33, // 22: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
-	33, // 23: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	64, // 24: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	65, // 25: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	66, // 26: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	67, // 27: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	63, // 28: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	37, // 29: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
-	38, // 30: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
-	37, // 31: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	37, // 32: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	49, // 33: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
-	49, // 34: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
-	49, // 35: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
-	53, // 36: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	61, // 37: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	60, // 38: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	59, // 39: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	58, // 40: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	71, // 41: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	2,  // 42: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	77, // 43: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	6,  // 44: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	8,  // 45: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	10, // 46: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	14, // 47: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	16, // 48: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	27, // 49: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	30, // 50: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	34, // 51: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	36, // 52: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	55, // 53: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	57, // 54: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	69, // 55: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	41, // 56: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	43, // 57: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	45, // 58: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	47, // 59: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	50, // 60: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	52, // 61: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	39, // 62: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	3,  // 63: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	7,  // 64: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	9,  // 65: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	11, // 66: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	15, // 67: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	17, // 68: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	28, // 69: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	31, // 70: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	35, // 71: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	68, // 72: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	56, // 73: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	62, // 74: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	70, // 75: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	42, // 76: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	44, // 77: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	46, // 78: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	48, // 79: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	51, // 80: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	54, // 81: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	40, // 82: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	4,  // 83: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	64, // [64:84] is the sub-list for method output_type
-	44, // [44:64] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	30, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
+	80, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	33, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
+	34, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
+	82, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	81, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	34, // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
+	34, // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
+	2,  // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
+	39, // 26: tessera.v1.TopResponse.total:type_name -> tessera.v1.Usage
+	40, // 27: tessera.v1.TopResponse.callers:type_name -> tessera.v1.TopEntry
+	40, // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
+	40, // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
+	39, // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
+	69, // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	70, // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	71, // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	72, // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	68, // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	42, // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	43, // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	42, // 38: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	42, // 39: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
+	54, // 40: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
+	54, // 41: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
+	54, // 42: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
+	58, // 43: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	66, // 44: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	65, // 45: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	64, // 46: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	63, // 47: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	76, // 48: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	3,  // 49: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	83, // 50: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	7,  // 51: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	9,  // 52: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	11, // 53: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	15, // 54: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	17, // 55: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	28, // 56: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	31, // 57: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	35, // 58: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	37, // 59: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
+	41, // 60: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	60, // 61: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	62, // 62: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	74, // 63: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	46, // 64: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	48, // 65: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	50, // 66: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	52, // 67: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	55, // 68: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	57, // 69: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	44, // 70: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	4,  // 71: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	8,  // 72: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	10, // 73: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	12, // 74: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	16, // 75: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	18, // 76: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	29, // 77: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	32, // 78: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	36, // 79: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	38, // 80: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	73, // 81: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	61, // 82: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	67, // 83: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	75, // 84: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	47, // 85: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	49, // 86: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	51, // 87: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	53, // 88: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	56, // 89: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	59, // 90: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	45, // 91: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	5,  // 92: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	72, // [72:93] is the sub-list for method output_type
+	51, // [51:72] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -5844,7 +6311,7 @@ func file_tessera_v1_admin_proto_init() {
 	file_tessera_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[33].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[37].OneofWrappers = []any{
 		(*ChangeRequest_Move)(nil),
 		(*ChangeRequest_Cancel)(nil),
 		(*ChangeRequest_Split)(nil),
@@ -5862,8 +6329,8 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[54].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[57].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[58].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -5872,16 +6339,16 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[74].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[72].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[79].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   75,
+			NumEnums:      4,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -27,6 +27,7 @@ const (
 	Admin_Stuck_FullMethodName        = "/tessera.v1.Admin/Stuck"
 	Admin_Trace_FullMethodName        = "/tessera.v1.Admin/Trace"
 	Admin_Waits_FullMethodName        = "/tessera.v1.Admin/Waits"
+	Admin_Top_FullMethodName          = "/tessera.v1.Admin/Top"
 	Admin_Change_FullMethodName       = "/tessera.v1.Admin/Change"
 	Admin_Confirm_FullMethodName      = "/tessera.v1.Admin/Confirm"
 	Admin_Overrule_FullMethodName     = "/tessera.v1.Admin/Overrule"
@@ -52,6 +53,7 @@ type AdminClient interface {
 	Stuck(ctx context.Context, in *StuckRequest, opts ...grpc.CallOption) (*StuckResponse, error)
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*TraceResponse, error)
 	Waits(ctx context.Context, in *WaitsRequest, opts ...grpc.CallOption) (*WaitsResponse, error)
+	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error)
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
@@ -147,6 +149,16 @@ func (c *adminClient) Waits(ctx context.Context, in *WaitsRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WaitsResponse)
 	err := c.cc.Invoke(ctx, Admin_Waits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TopResponse)
+	err := c.cc.Invoke(ctx, Admin_Top_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -275,6 +287,7 @@ type AdminServer interface {
 	Stuck(context.Context, *StuckRequest) (*StuckResponse, error)
 	Trace(context.Context, *TraceRequest) (*TraceResponse, error)
 	Waits(context.Context, *WaitsRequest) (*WaitsResponse, error)
+	Top(context.Context, *TopRequest) (*TopResponse, error)
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
@@ -319,6 +332,9 @@ func (UnimplementedAdminServer) Trace(context.Context, *TraceRequest) (*TraceRes
 }
 func (UnimplementedAdminServer) Waits(context.Context, *WaitsRequest) (*WaitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Waits not implemented")
+}
+func (UnimplementedAdminServer) Top(context.Context, *TopRequest) (*TopResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
 }
 func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*ChangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Change not implemented")
@@ -514,6 +530,24 @@ func _Admin_Waits_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Waits(ctx, req.(*WaitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Top(ctx, req.(*TopRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -754,6 +788,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Waits",
 			Handler:    _Admin_Waits_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _Admin_Top_Handler,
 		},
 		{
 			MethodName: "Change",

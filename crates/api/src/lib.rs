@@ -11,6 +11,8 @@ pub mod limits;
 mod mark;
 mod reply;
 mod request;
+mod text;
+pub mod top;
 
 /// The messages, clients and servers generated from `proto/`.
 #[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]
@@ -27,3 +29,4 @@ pub use self::hints::Hints;
 pub use self::mark::{mark_if_refusal, trusted_code};
 pub use self::reply::{InBatch, OutcomeResponse, TaggedResponse, TransactResponse, status_of_failure};
 pub use self::request::{Invalid, checked_key};
+pub use self::text::escape;

@@ -4,6 +4,7 @@ import { drawChart } from "./charts.js";
 import { drawMosaic } from "./mosaic.js";
 import { drawEvents, drawMoves } from "./moves.js";
 import { chooseNodes, drawNodes, isUp } from "./nodes.js";
+import "./top.js";
 import { clock, count, element, milliseconds, whole } from "./show.js";
 
 const PAUSE_MIN_MS = 1000;
@@ -36,6 +37,7 @@ async function follow() {
 
 function draw() {
   drawSummary(picture);
+  if (document.querySelector("#cluster-view").hidden) return;
   drawChart(document.querySelector("#throughput"), picture, ["answered", "failed"]);
   drawChart(document.querySelector("#latency"), picture, ["p99_ms", "p50_ms"]);
   drawMoves(picture);
@@ -107,5 +109,5 @@ function say(tone, words) {
 }
 
 find.oninput = () => picture && drawChoice();
-onresize = () => picture && !document.body.classList.contains("stale") && draw();
+onresize = onhashchange = () => picture && !document.body.classList.contains("stale") && draw();
 follow();

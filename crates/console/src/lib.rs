@@ -10,6 +10,7 @@ mod majority;
 mod metrics;
 mod page;
 mod survey;
+pub mod top;
 mod watch;
 
 use std::path::PathBuf;
@@ -41,12 +42,13 @@ pub struct Host {
 }
 
 /// With TLS, the health checks are open to all, since a supervisor's probe shows no certificate.
-/// Metrics need any certificate. Those who may only watch see the console, so it must show no keys but the ranges' bounds.
+/// Metrics need any certificate. Those who may only watch see the console, so it must show them no keys but the ranges' bounds.
 pub fn pages(host: Host) -> Router {
     let health = Router::new().route("/livez", get(health::live)).route("/readyz", get(health::ready));
     let metrics = Router::new().route("/metrics", get(metrics::scrape)).with_state(host.clone());
-    let console =
-        page::routes().route("/picture.json", get(watch::latest)).with_state(Watch::new(host.clone()));
+    let gathered =
+        Router::new().route("/picture.json", get(watch::picture)).route("/top.json", get(watch::top));
+    let console = page::routes().merge(gathered).with_state(Watch::new(host.clone()));
     (restrict(metrics, Privilege::Locate, host.node.clone()))
         .merge(restrict(console, Privilege::Watch, host.node.clone()))
         .merge(health.with_state(host))

@@ -8,7 +8,7 @@ const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, content type and text.
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../assets/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
@@ -18,6 +18,7 @@ const FILES: [(&str, &str, &str); 9] = [
     ("/moves.js", SCRIPT, include_str!("../assets/moves.js")),
     ("/nodes.js", SCRIPT, include_str!("../assets/nodes.js")),
     ("/show.js", SCRIPT, include_str!("../assets/show.js")),
+    ("/top.js", SCRIPT, include_str!("../assets/top.js")),
 ];
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -105,6 +105,6 @@ impl Round<'_> {
 }
 
 /// Keeps the picture's numbers short.
-fn rounded(figure: f64) -> f64 {
+pub fn rounded(figure: f64) -> f64 {
     (figure * 100.0).round() / 100.0
 }

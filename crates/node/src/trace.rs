@@ -27,6 +27,7 @@ use self::waits::{Hops, Incidents, Syncs};
 use crate::Histogram;
 use crate::clock;
 use crate::inbox::{Inbox, Input};
+use crate::requests::Callers;
 
 /// One request in so many counts in the histograms. It is a prime, since requests come in pieces of 16.
 const SAMPLE_STRIDE: u64 = 17;
@@ -124,7 +125,7 @@ impl<'a> Tracer<'a> {
         self.timelines.open(ticket, request.clone(), arrived, self.turn.monotonic);
     }
 
-    pub fn take_notes(&mut self, output: &mut Output, map: Option<&Map>) {
+    pub fn take_notes(&mut self, output: &mut Output, map: Option<&Map>, callers: &Callers) {
         let at = self.turn.monotonic;
         for note in output.notes.drain(..) {
             match note {
@@ -141,7 +142,7 @@ impl<'a> Tracer<'a> {
                     self.traces.stages.iter().zip(timeline.stages(at)).for_each(|(all, one)| all.add(one, 1));
                 }
                 if timeline.took() >= self.slow {
-                    let trace = || Trace::new(timeline, reply, self.turn, map);
+                    let trace = || Trace::new(timeline, callers.origin(*ticket), reply, self.turn, map);
                     self.traces.slowest.lock().offer(now, timeline.took(), trace);
                 }
             });

@@ -1,5 +1,7 @@
 //! The audit log: what admins have asked for, how that ended, and what anyone was denied.
 
+mod writes;
+
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,6 +10,7 @@ use tessera_node::Handle;
 use tonic::{Code, Status};
 use tracing::{info, warn};
 
+pub use self::writes::log_write;
 use crate::Caller;
 use crate::log::is_written;
 use crate::ration::Rations;
@@ -19,9 +22,10 @@ pub const AUDIT: &str = "audit";
 const CHARACTERS_MAX: usize = 512;
 /// An action that takes many calls is logged anew this often.
 const REPEATS_APART: Duration = Duration::from_secs(60);
+const REFUSALS_PER_MINUTE: u32 = 60;
 
 /// One for the process, as the log is.
-static REFUSALS: Mutex<Rations> = Mutex::new(Rations::new());
+static REFUSALS: Mutex<Rations> = Mutex::new(Rations::new(REFUSALS_PER_MINUTE));
 
 /// How many calls an action takes.
 #[derive(Clone, Copy)]

@@ -58,7 +58,7 @@ impl Rule {
         use Calls::{Many, One, Until};
         match method {
             "Routing" => Self::Question(Privilege::Locate),
-            "Identify" | "Status" | "Report" => Self::Question(Privilege::Watch),
+            "Identify" | "Status" | "Report" | "Top" => Self::Question(Privilege::Watch),
             "Stuck" | "Trace" | "Waits" => Self::Question(Privilege::Inspect),
             // A member that does not confirm a removal loses its disk, which a stalled log must not cause.
             "Confirm" => Self::Question(Privilege::Administer),

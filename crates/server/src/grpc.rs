@@ -10,6 +10,7 @@ mod tables;
 
 use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::lanes::Lanes;
 use crate::pacer::{Pacer, Room};
 use crate::store::Store;
+use crate::top::Top;
 
 /// Before each message: whether it is compressed, and its length.
 const PREFIX_BYTES: usize = 5;
@@ -64,6 +66,7 @@ pub struct Services {
     pub node: Handle,
     pub tls: Option<Tls>,
     pub room: Room,
+    pub top: Arc<Top>,
     pub lanes: Lanes,
     /// All but `Store`.
     pub others: Routes,
@@ -98,8 +101,8 @@ async fn serve_calls(socket: Socket, caller: Caller, mut services: Services) {
     let handshake = services.stop.run_until_cancelled(timeout(HANDSHAKE_TIME_MAX, handshake));
     let Some(Ok(Ok(mut connection))) = handshake.await else { return };
 
-    let pacer = Pacer::start(&services.node, &services.room, &services.lanes, &caller);
-    let store = Store { node: services.node.clone(), caller, pacer };
+    let pacer = Pacer::start(&services, &caller);
+    let store = Store { node: services.node.clone(), caller, pacer, top: services.top.clone() };
     let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
     let (mut is_closing, mut tables) = (false, Tables::new(&store.caller));
     let mut calls = FuturesUnordered::new();

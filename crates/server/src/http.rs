@@ -28,26 +28,33 @@ const HEAD_BYTES_MAX: usize = 16 << 10;
 /// A page may take a thread to make.
 const PAGES_AT_ONCE_MAX: usize = 4;
 
+/// Comes with each request for a [restricted](restrict) page.
+#[derive(Clone, Copy)]
+pub struct MaySeeKeys(pub bool);
+
 /// Serves the pages only to callers with the privilege, and a few at a time.
 pub fn restrict(pages: Router, privilege: Privilege, node: Handle) -> Router {
     let turns = Arc::new(Semaphore::new(PAGES_AT_ONCE_MAX));
-    pages.route_layer(from_fn(move |Extension(caller): Extension<Caller>, request: Request, next: Next| {
-        let (verdict, turns) = (caller.may(privilege, &node), turns.clone());
-        async move {
-            let Err(denied) = verdict else {
-                // A page's work goes on if its caller hangs up, and so must its turn.
-                let turn = turns.acquire_owned().await;
-                let page = tokio::spawn(async move { (next.run(request).await, turn).0 });
-                return page.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response());
-            };
-            let code = match denied.code() {
-                Code::Unauthenticated => StatusCode::UNAUTHORIZED,
-                Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-                _ => StatusCode::FORBIDDEN,
-            };
-            (code, format!("{}\n", denied.message())).into_response()
-        }
-    }))
+    pages.route_layer(from_fn(
+        move |Extension(caller): Extension<Caller>, mut request: Request, next: Next| {
+            request.extensions_mut().insert(MaySeeKeys(caller.has(Privilege::Inspect)));
+            let (verdict, turns) = (caller.may(privilege, &node), turns.clone());
+            async move {
+                let Err(denied) = verdict else {
+                    // A page's work goes on if its caller hangs up, and so must its turn.
+                    let turn = turns.acquire_owned().await;
+                    let page = tokio::spawn(async move { (next.run(request).await, turn).0 });
+                    return page.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response());
+                };
+                let code = match denied.code() {
+                    Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+                    Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+                    _ => StatusCode::FORBIDDEN,
+                };
+                (code, format!("{}\n", denied.message())).into_response()
+            }
+        },
+    ))
 }
 
 pub async fn converse(socket: Socket, caller: Caller, pages: Router, stop: CancellationToken) {

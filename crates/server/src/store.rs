@@ -1,5 +1,6 @@
 //! The service that applications call, as one connection sees it.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use tessera_api::decode::{outcome_request, transact_request};
@@ -16,6 +17,7 @@ use crate::Caller;
 use crate::grpc::{Call, Services};
 use crate::pacer::{Pacer, Request};
 use crate::stream;
+use crate::top::Top;
 
 pub const PATH: &str = "/tessera.v1.Store/";
 
@@ -24,6 +26,7 @@ pub struct Store {
     pub node: Handle,
     pub caller: Caller,
     pub pacer: Pacer,
+    pub top: Arc<Top>,
 }
 
 impl Store {
@@ -94,8 +97,9 @@ impl Store {
     }
 
     async fn run(&self, request: Request, meant: MeantCluster, deadline: Deadline) -> Reply {
+        self.top.count_request(&request.body, self.caller.origin(), Instant::now());
         if request.has_small_answer() {
-            return self.node.submit_by(request.body, deadline).await;
+            return self.node.submit_by(request.body, self.caller.origin().clone(), deadline).await;
         }
         let (sender, mut answers) = mpsc::unbounded_channel();
         self.pacer.submit(0, request, deadline, meant, sender);

@@ -15,6 +15,7 @@ use tessera_model::{NodeId, RangeId};
 use uuid::Uuid;
 
 use self::story::Story;
+pub use self::story::span_in_words;
 use crate::certificate;
 use crate::cluster::Cluster;
 use crate::common::Common;

@@ -3,6 +3,8 @@ use tessera_protocol::disk::ReadId;
 use tokio::sync::mpsc;
 
 use super::*;
+use crate::Origin;
+use crate::requests::Stream;
 
 /// Submits a batch, and returns the failure that it met in the inbox, if any.
 fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
@@ -12,7 +14,8 @@ fn submit(inbox: &Inbox, count: u64) -> Option<Failure> {
 fn submit_and_watch(inbox: &Inbox, count: u64) -> impl FnMut() -> Option<Failure> {
     let (sender, mut replies) = mpsc::unbounded_channel();
     let requests = (0..count).map(|tag| (tag, Request::Transact(Transaction::default()).into()));
-    inbox.submit(Submission::Batch(requests.collect(), Arc::new(sender)), None);
+    let stream = Stream { origin: Origin::local(), replies: sender };
+    inbox.submit(Submission::Batch(requests.collect(), Arc::new(stream)), None);
     move || replies.try_recv().ok()?.pop()?.1.err()
 }
 

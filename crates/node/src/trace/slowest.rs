@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use strum::{EnumCount, IntoEnumIterator};
 use tessera_map::Map;
-use tessera_model::{GenerationId, Instant, Key, Now, RangeId, Reply, Timestamp, Uuid};
+use tessera_model::{GenerationId, Instant, Key, Now, RangeId, Reply, Span, Timestamp, Uuid};
 
 use super::timelines::{Attempt, Stage, Timeline};
-use crate::AnswerKind;
+use crate::{AnswerKind, Origin};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const TRACES_PER_PERIOD: usize = 64;
@@ -20,7 +20,9 @@ const KEYS_MAX: usize = 4;
 pub struct Trace {
     /// A request that only reads has none.
     pub uuid: Option<Uuid>,
+    pub origin: Origin,
     pub keys: Vec<Key>,
+    pub scans: Vec<Span>,
     pub answer: AnswerKind,
     /// The attempts' times are of the same monotonic clock.
     pub arrived: Now,
@@ -32,10 +34,20 @@ pub struct Trace {
 }
 
 impl Trace {
-    pub(super) fn new(timeline: Timeline, reply: &Reply, turn: Now, map: Option<&Map>) -> Self {
+    pub(super) fn new(
+        timeline: Timeline,
+        origin: &Origin,
+        reply: &Reply,
+        turn: Now,
+        map: Option<&Map>,
+    ) -> Self {
         let answered = timeline.attempts().flat_map(|attempt| &attempt.answers);
         let range = |generation| Some((generation, map?.generation(generation)?.0.id));
+        let shortened =
+            |Span { start, end }| Span { start: super::shortened(&start), end: super::shortened(&end) };
         Self {
+            origin: origin.clone(),
+            scans: timeline.body().scans().take(KEYS_MAX).map(|scan| shortened(scan.span)).collect(),
             uuid: timeline.body().claim().map(|claim| claim.uuid),
             keys: timeline.body().keys().take(KEYS_MAX).map(super::shortened).collect(),
             answer: AnswerKind::of(reply),
@@ -62,7 +74,8 @@ impl Trace {
     fn weight(&self) -> usize {
         const RANGES_BYTES: usize = 192;
         let attempts = self.attempts.iter().map(|one| size_of_val(one) + size_of_val(&one.answers[..]));
-        let keys = self.keys.iter().map(|key| size_of_val(key) + key.len());
+        let bounds = self.scans.iter().flat_map(|span| [&span.start, &span.end]);
+        let keys = self.keys.iter().chain(bounds).map(|key| size_of_val(key) + key.len());
         size_of_val(self) + RANGES_BYTES * (1 + self.ranges.len() / 8) + attempts.chain(keys).sum::<usize>()
     }
 }
@@ -108,12 +121,14 @@ mod tests {
     #[test]
     fn a_flood_leaves_the_slowest_of_each_recent_second_within_the_bound() {
         let (mut slowest, mut timelines) = (Slowest::default(), Timelines::default());
+        let origin = Origin::local();
         for tick in 1000..1_001_000 {
             let now = Instant(0) + Duration::from_millis(tick);
             timelines.open(Ticket(1), body(), Instant(now.0 - tick * 7 % 1000), now);
             timelines.close(Ticket(1), now, |one| {
                 let turn = Now { monotonic: now, wall: Timestamp(now.0) };
-                slowest.offer(now, one.took(), || Trace::new(one, &Err(Failure::Unknown), turn, None));
+                slowest
+                    .offer(now, one.took(), || Trace::new(one, &origin, &Err(Failure::Unknown), turn, None));
             });
         }
         let all = slowest.all();

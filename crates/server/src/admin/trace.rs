@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tessera_api::{Invalid, name_of, pb};
 use tessera_map::Map;
-use tessera_model::{AttemptId, Instant, Timestamp};
+use tessera_model::{AttemptId, Instant, Span, Timestamp};
 use tessera_node::trace::{Attempt, Trace, Traces};
 
 const TRACES_MAX: u32 = 100;
@@ -48,12 +48,20 @@ fn trace(map: &Map, trace: &Trace) -> pb::RequestTrace {
     pb::RequestTrace {
         uuid: trace.uuid.map(|uuid| uuid.0.to_vec()).unwrap_or_default().into(),
         keys: trace.keys.iter().map(|key| key.to_vec().into()).collect(),
+        scans: trace.scans.iter().map(span).collect(),
+        caller: trace.origin.name().to_string(),
+        from: trace.origin.address().to_string(),
         answer: <&str>::from(trace.answer).into(),
         arrived_unix_ns: trace.arrived.wall.0,
         took_us: trace.took.as_micros() as u64,
         stages: trace.stages().map(spent).collect(),
         attempts: trace.attempts.iter().map(|one| attempt(map, trace, one)).collect(),
     }
+}
+
+fn span(Span { start, end }: &Span) -> pb::request_trace::Span {
+    let end = if *end < Span::data().end { end.to_vec() } else { vec![] };
+    pb::request_trace::Span { start: start.to_vec().into(), end: end.into() }
 }
 
 fn attempt(map: &Map, trace: &Trace, attempt: &Attempt) -> pb::request_trace::Attempt {

@@ -13,7 +13,11 @@ use crate::output::{escape, some_of};
 #[derive(Serialize)]
 pub struct Story {
     uuid: Option<String>,
+    /// A node of release 0.9.0 does not tell these two, or the scans.
+    caller: Option<String>,
+    from: Option<String>,
     keys: Vec<String>,
+    scans: Vec<Span>,
     coordinator: String,
     answer: String,
     arrived: String,
@@ -22,6 +26,13 @@ pub struct Story {
     attempts: Vec<Attempt>,
     /// `None` for one that did not answer.
     nodes: BTreeMap<String, Option<Waits>>,
+}
+
+#[derive(Serialize)]
+struct Span {
+    start: String,
+    /// `None` if it is open.
+    end: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -74,10 +85,16 @@ impl Story {
             requests: attempt.requests,
             events: attempt.events.iter().map(event).collect(),
         };
+        let unless_empty = |bytes: &[u8]| (!bytes.is_empty()).then(|| escape(bytes));
+        let span =
+            |it: &pb::request_trace::Span| Span { start: escape(&it.start), end: unless_empty(&it.end) };
         let arrived = UNIX_EPOCH + Duration::from_nanos(trace.arrived_unix_ns);
         Self {
             uuid: Uuid::from_slice(&trace.uuid).ok().map(|uuid| uuid.to_string()),
             keys: trace.keys.iter().map(|key| escape(key)).collect(),
+            scans: trace.scans.iter().map(span).collect(),
+            caller: unless_empty(trace.caller.as_bytes()),
+            from: unless_empty(trace.from.as_bytes()),
             coordinator,
             answer: trace.answer.clone(),
             arrived: humantime::format_rfc3339_millis(arrived).to_string(),
@@ -101,12 +118,22 @@ impl Story {
 }
 
 pub fn table(stories: &[Story]) -> String {
-    let rows = stories.iter().map(|Story { uuid, coordinator, answer, arrived, took_ms, stages, .. }| {
-        let longest = stages.iter().max_by(|a, b| a.ms.total_cmp(&b.ms));
-        let (uuid, longest) = (uuid.as_deref().unwrap_or("-"), some_of(longest));
-        format!("\n{took_ms:.1} ms\t{uuid}\t{arrived}\t{coordinator}\t{}\t{longest}", words(answer))
-    });
-    format!("TOOK\tUUID\tARRIVED\tNODE\tANSWER\tLONGEST STAGE{}", String::from_iter(rows))
+    let rows = stories.iter().map(
+        |Story { uuid, caller, coordinator, answer, arrived, took_ms, stages, .. }| {
+            let longest = stages.iter().max_by(|a, b| a.ms.total_cmp(&b.ms));
+            let (uuid, longest) = (uuid.as_deref().unwrap_or("-"), some_of(longest));
+            let caller = caller.as_deref().unwrap_or("-");
+            format!(
+                "\n{took_ms:.1} ms\t{uuid}\t{arrived}\t{coordinator}\t{}\t{longest}\t{caller}",
+                words(answer)
+            )
+        },
+    );
+    format!("TOOK\tUUID\tARRIVED\tNODE\tANSWER\tLONGEST STAGE\tCALLER{}", String::from_iter(rows))
+}
+
+pub fn span_in_words(start: &str, end: Option<&str>) -> String {
+    format!("{} to {}", if start.is_empty() { "the first key" } else { start }, end.unwrap_or("the last key"))
 }
 
 fn words(name: &str) -> String {
@@ -122,10 +149,32 @@ impl fmt::Display for Spent {
 
 impl fmt::Display for Story {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { uuid, keys, coordinator, answer, arrived, took_ms, stages, attempts, nodes } = self;
+        let Self {
+            uuid,
+            caller,
+            from,
+            keys,
+            scans,
+            coordinator,
+            answer,
+            arrived,
+            took_ms,
+            stages,
+            attempts,
+            nodes,
+        } = self;
         let (subject, answer) = (uuid.as_deref().unwrap_or("A read"), words(answer));
         writeln!(f, "{subject} reached {coordinator} at {arrived} and took {took_ms:.1} ms: {answer}")?;
-        writeln!(f, "Keys: {}\nStages", some_of(keys))?;
+        if let Some((caller, from)) = caller.as_ref().zip(from.as_ref()) {
+            writeln!(f, "Caller: {caller}, from {from}")?;
+        }
+        if !keys.is_empty() {
+            writeln!(f, "Keys: {}", some_of(keys))?;
+        }
+        for Span { start, end } in scans {
+            writeln!(f, "Scan: {}", span_in_words(start, end.as_deref()))?;
+        }
+        writeln!(f, "Stages")?;
         for stage in stages.iter().filter(|stage| stage.ms > 0.0) {
             writeln!(f, "{:9.1} ms  {}", stage.ms, words(&stage.on))?;
         }

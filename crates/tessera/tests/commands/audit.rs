@@ -3,10 +3,13 @@
 use std::time::Instant;
 
 use rustix::process::Signal;
+use serde_json::Value;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
+use tessera_api::pb::store_client::StoreClient;
 use tessera_client::Tls;
 use tonic::Code;
+use uuid::Uuid;
 
 use crate::folders::life_of;
 use crate::harness::{Dev, Process, eventually, strings};
@@ -60,4 +63,48 @@ async fn a_node_that_cannot_log_an_action_refuses_it_and_is_drained_through_anot
     let logs = ["n2", "n3", "n4"].map(|name| dev.log(name)).concat();
     assert!(logs.lines().any(|line| line.contains("audit: asked") && line.contains("node drain n1")));
     assert!(!dev.run("status --json").succeeds().contains("unlogged"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admins_writes_are_logged_without_values_and_a_flood_of_them_is_counted() {
+    let dev = Dev::start("--nodes 3 --ranges 1 --tls -- --log-format json --log warn");
+    dev.certify("admin alice");
+    dev.certify("read-write wallet --prefix acct/");
+    let lines_of = |who: &str| {
+        let logs = ["n1", "n2", "n3"].map(|name| dev.log(name)).concat();
+        let lines = logs.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        Vec::from_iter(lines.filter(|line| line["target"] == "audit" && line["who"] == who))
+    };
+    dev.run_as("wallet", "put acct/1 5").succeeds();
+    dev.run_as("alice", "get acct/1").succeeds();
+    let (uuid, alice) = (Uuid::now_v7().to_string(), dev.certs("alice"));
+    let steps = ["txn", "put acct/1 secret", "get acct/3", "delete acct/2"];
+    dev.spawn(steps.into_iter().chain(["--id", "acct/1", &uuid, "--certs", alice.to_str().unwrap()]))
+        .wait()
+        .succeeds();
+    for line in eventually("it is logged", || Some(lines_of("alice (admin)")).filter(|it| !it.is_empty())) {
+        let told = ["message", "action", "home", "uuid"].map(|field| line[field].as_str().unwrap());
+        assert_eq!(told, ["write", "put acct/1, delete acct/2", "acct/1", &uuid]);
+        assert!(!line.to_string().contains("secret"));
+    }
+    assert_eq!(lines_of("wallet (read-write)"), [Value::Null; 0]);
+
+    dev.certify("admin bob");
+    let (tls, began) = (Tls::load(dev.certs("bob")).unwrap(), Instant::now());
+    let mut store = StoreClient::new(tessera_client::channel(&dev.address(), Some(&tls)).unwrap());
+    for _ in 0..1500 {
+        let id = pb::RequestId { home_key: "k".into(), uuid: Uuid::now_v7().as_bytes().to_vec().into() };
+        let delete =
+            pb::Operation { kind: Some(pb::operation::Kind::Delete(pb::Delete { key: "k".into() })) };
+        _ = store
+            .transact(pb::TransactRequest { id: Some(id), guards: vec![], operations: vec![delete] })
+            .await;
+    }
+    let written = eventually("every write has a line, or is counted in one", || {
+        let lines = lines_of("bob (admin)");
+        let written = lines.iter().filter(|line| line["message"] == "write").count() as u64;
+        (written + lines.iter().filter_map(|line| line["omitted"].as_u64()).sum::<u64>() == 1500)
+            .then_some(written)
+    });
+    assert!((1000..=1000 * (1 + began.elapsed().as_secs() / 60)).contains(&written), "{written}");
 }

@@ -112,7 +112,8 @@ fn a_renewal_keeps_who_may_read_the_files() {
             chown(file, Some(65532), Some(65533)).unwrap();
         }
     }
-    let readers = || files.each_ref().map(|it| it.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap());
+    let readers =
+        || files.each_ref().map(|it| it.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap());
     let (before, key) = (readers(), fs::read(&files[0]).unwrap());
     cert("node n1 --host localhost");
     assert_eq!(readers(), before);

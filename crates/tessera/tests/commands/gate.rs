@@ -14,11 +14,12 @@ use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};
 
 const HOLDERS: [&str; 5] = ["n2", "oncall", "wallet", "reader", "feed1"];
 /// The calls that are not logged, each with how many of the holders may make it.
-const QUESTIONS: [(&str, usize); 9] = [
+const QUESTIONS: [(&str, usize); 10] = [
     ("Admin/Routing", 5),
     ("Admin/Identify", 2),
     ("Admin/Status", 2),
     ("Admin/Report", 2),
+    ("Admin/Top", 2),
     ("Gateway/Tunnel", 2),
     ("Admin/Stuck", 1),
     ("Admin/Trace", 1),

@@ -1,0 +1,63 @@
+//! The audit log's line for each write by an admin's certificate. It names the keys, and never a value.
+//!
+//! No write waits for its line. An admin can send more writes than any log could take, so those beyond a ration are only counted.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessera_api::escape;
+use tessera_model::{Action, IdView, RequestView};
+use tracing::{info, warn};
+
+use super::{AUDIT, CHARACTERS_MAX, shorten};
+use crate::Caller;
+use crate::ration::Rations;
+
+const LINES_PER_MINUTE: u32 = 1000;
+/// The count of omitted writes does not wait for a next line, since there may be none.
+const COUNTS_APART: Duration = Duration::from_secs(1);
+
+static WRITES: Mutex<Rations> = Mutex::new(Rations::new(LINES_PER_MINUTE));
+
+/// Closing an id counts, since that cancels its transaction.
+pub fn log_write(caller: &Caller, name: &str, request: &RequestView) {
+    let (RequestView::Transact(Some(id), _) | RequestView::Close(id)) = request else { return };
+    let mut rations = WRITES.lock();
+    let Some(omitted) = rations.take(name, Instant::now()) else {
+        if rations.omitted(name) == 1 {
+            tokio::spawn(log_omitted(caller.name(), name.into()));
+        }
+        return;
+    };
+    drop(rations);
+    let IdView { home, uuid } = id;
+    let (home, uuid) = (shorten(&escape(home)), uuid::Uuid::from_bytes(uuid.0));
+    let (action, keys) = describe(request);
+    let omitted = (omitted > 0).then_some(omitted);
+    info!(target: AUDIT, who = caller.name(), from = %caller.address(), action, keys, home, %uuid, omitted, "write");
+}
+
+async fn log_omitted(who: String, name: String) {
+    tokio::time::sleep(COUNTS_APART).await;
+    if let omitted @ 1.. = WRITES.lock().take_omitted(&name) {
+        warn!(target: AUDIT, who, omitted, "writes");
+    }
+}
+
+/// With the number of its writes, which shows whether the words are cut short.
+fn describe(request: &RequestView) -> (String, usize) {
+    let (mut words, writes) = (String::new(), || request.steps().iter().filter(|step| step.action.writes()));
+    for step in writes() {
+        let verb = match step.action {
+            Action::Put(_) => "put",
+            Action::Delete => "delete",
+            Action::Append(_) => "append",
+            _ => "add",
+        };
+        words += &format!("{}{verb} {}", if words.is_empty() { "" } else { ", " }, escape(step.key));
+        if words.chars().count() >= CHARACTERS_MAX {
+            break;
+        }
+    }
+    (if words.is_empty() { "close its id".into() } else { shorten(&words) }, writes().count())
+}

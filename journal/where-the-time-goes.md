@@ -5,3 +5,231 @@
 The main job has 600 nodes, and has never run on more than 249. One machine cannot answer how it behaves, since 600 processes would
 have a twentieth of a core each, and loopback has no delay. So: do 600 real nodes carry 150,000 skewed transfers a second over 40 million
 accounts, and if not, what do they spend their time on? The smallest cluster that can tell gives each node one core.
+
+## Conditions
+
+Release 0.9.0 (`f5448d2f`, plain `make build`) ran as 600 processes on 150 virtual machines of four cores, in three zones, with 1,800 ranges and 40 million
+accounts. Eight more machines sent the load. A range moved every second, and the autopilot was paused. Packets go through tunnels on the machines' own cores, and
+the least round trip is 2 ms. Each load ran once, after 10 s of warming up, in this order on one cluster. Equal runs on such machines have differed
+tenfold in their p99, so trust the shares more than the times. The data was the accounts and these runs' ledger rows, a few gigabytes and not 12 TB.
+
+    tessera serve ... --lanes 1 --client-threads 1 --reader-threads 2 --block-cache 256MiB --write-buffer 64MiB
+    python3 scripts/time_spent record peak.xz      # on each machine
+    tessera bench transfer --part I/8 --accounts 40000000 --warmup 10 --seconds 60 --rate 150000 --moves-per-second 1
+    python3 scripts/time_spent tables */peak.xz
+
+## How long it took
+
+**Six hundred nodes do not carry the peak on these machines.** Every audit was clean. Times are in milliseconds, as the clients saw them.
+
+| load | committed | p50 | p99 | given up | fast path | nodes' CPU for a transfer, µs | hottest account |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Zipf, 37,500/s for 30 s | 37,471/s | 33 | 2,294 | 773 | 53% | 3,941 | 2,322/s |
+| **Zipf, 150,000/s for 60 s** | 133,631/s | 401 | over 10 s | 1,076,626 | 49% | 1,505 | 982/s, of about 9,300 offered |
+| uniform, 150,000/s for 30 s | 150,124/s | 367 | 3,637 | 39,832 | 55% | 1,345 | |
+| **the limit** | 150,000/s | about 6 | | none | | about 320 | |
+
+The limit is counted, and not measured. A transfer needs a round trip from its client, one between replicas, and a sync. That is 2 + 2 + 2 ms here, where 2 is the
+mean sync of the quicker nodes at the low rate. To reach all voters it needs 4 packets within a replica set and 11 across two, so 5.4 in this mix, and at 250
+transfers a second for each node little can share a packet. At the peak a packet cost the nodes 40 µs in the kernel, and the machines 117 µs more in
+the tunnels. So 5.4 packets cost the nodes about 215 µs, beside some 105 for the transfer itself, which is what six nodes on one machine take with wide ranges.
+With the tunnels that is 950 µs, or 143 of the 600 cores. The run used 412.
+
+## The peak
+
+A stage is a part of a request's time at its coordinator, so their means add up. The last three columns rank the nodes by their own mean. Answers include
+those to resent transfers, and leave out refusals. The threads named `tessera` serve the clients.
+
+600 nodes gave 156,988 answers a second for 60 s. Each took 11.46 packets and 4,884 bytes between nodes.
+
+| stage, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| inbox | 37.60 | ≤ 2 | ≤ 500 | 4.08 | 163 | 869 |
+| line | 53.19 | ≤ 0.1 | > 1000 | 17.06 | 169 | 748 |
+| no_attempt | 3.64 | ≤ 0.1 | ≤ 100 | 3.09 | 10.91 | 20.43 |
+| earlier_attempts | 8.10 | ≤ 0.1 | ≤ 500 | 1.39 | 15.39 | 208 |
+| quorum | 89.32 | ≤ 50 | ≤ 1000 | 66.96 | 196 | 630 |
+| last_vote | 18.41 | ≤ 0.1 | ≤ 200 | 17.96 | 33.39 | 87.73 |
+| second_round | 60.02 | ≤ 50 | ≤ 1000 | 40.46 | 122 | 513 |
+| parts | 89.28 | ≤ 50 | ≤ 1000 | 62.82 | 215 | 927 |
+| answer | 7.63 | ≤ 2 | ≤ 100 | 3.87 | 26.19 | 130 |
+| **whole request** | 381 | ≤ 150 | ≤ 5000 | 237 | 930 | 3,087 |
+
+| wait, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| turn | 1.33 | ≤ 0.5 | ≤ 20 | 1.47 | 9.46 | 28.94 |
+| sending | 0.03 | ≤ 0.1 | ≤ 0.5 | 0.03 | 0.17 | 0.61 |
+| gathering | 1.69 | ≤ 1 | ≤ 20 | 2.32 | 5.66 | 9.48 |
+| socket | 8.41 | ≤ 5 | ≤ 200 | 3.58 | 22.61 | 89.66 |
+| lag | 2.65 | ≤ 2 | ≤ 50 | 3.06 | 13.22 | 42.03 |
+| hop | 51.66 | ≤ 20 | ≤ 1000 | 28.19 | 116 | 361 |
+| sync | 7.68 | ≤ 5 | ≤ 100 | 7.78 | 28.35 | 98.69 |
+
+| threads | µs an answer | cores a node | the most | waiting for a core |
+|---|--:|--:|--:|--:|
+| core | 559 | 0.15 | 0.32 | 0.48 |
+| peers | 466 | 0.12 | 0.28 | 0.72 |
+| tessera | 115 | 0.03 | 0.10 | 0.23 |
+| journal | 62.65 | 0.02 | 0.03 | 0.18 |
+| store-write | 19.32 | 0.01 | 0.01 | 0.05 |
+| store-load | 16.40 | 0.00 | 0.01 | 0.04 |
+| bulk | 13.08 | 0.00 | 0.01 | 0.06 |
+| reserve | 10.82 | 0.00 | 0.02 | 0.02 |
+
+| the machines' cores | cores | % | µs an answer |
+|---|--:|--:|--:|
+| nodes, in their own code | 130 | 21.67 | 827 |
+| nodes, in the kernel | 71.59 | 11.95 | 456 |
+| other programs and interrupts | 210 | 35.08 | 1,339 |
+| kept back by the host | 94.04 | 15.70 | 599 |
+| idle while a disk works | 16.75 | 2.80 | 107 |
+| idle | 76.73 | 12.81 | 489 |
+
+| nodes | the quicker half | the slowest tenth | the slowest |
+|---|--:|--:|--:|
+| mean request, ms | 173 | 1,514 | 3,087 |
+| answers a second | 255 | 202 | 16.92 |
+| packets sent a second | 2,955 | 3,459 | 2,596 |
+| % of the time in turns | 37.19 | 70.39 | 88.21 |
+| % of the time that `core` waits for a core | 41.22 | 63.68 | 74.31 |
+| % of the machine kept back | 10.71 | 32.73 | 51.24 |
+| mean sync, ms | 6.22 | 41.59 | 81.39 |
+
+## What that says
+
+- **The machines were busy, and mostly with packets.** The kernel and the tunnels took 47% of all cores, and the nodes' own code 22%. Only 16% were idle, and a fifth of that for a disk.
+  A transfer took twice the least packets.
+- **The nodes' own code is eight times dearer than on six nodes,** at 827 µs an answer. It hardly depends on the load: at a quarter of the rate it took two thirds of the cores.
+  So turns and packets cost the time, and transfers do not. Under the peak the `peers` threads alone took nearly as much as the state machines.
+- **A request waits for other nodes' processors.** The three stages that wait for peers are 63% of its time. A hop took 52 ms on average, of which the network needs 1.
+  Each `core` thread ran for 15% of the time, and waited for a core for 48%.
+- **The last nodes were on slower machines.** The slowest tenth had no more work than the others, but their hosts kept back three times as much, and their syncs took seven times as
+  long. Their requests took nine times as long. Under uniform load the picture is the same, so this is no matter of hot keys. No fault was injected.
+- **The hottest account is a limit of its own, and comes first.** At a quarter of the rate, with 34% of the cores idle, the slowest node sent nine times the usual packets, and was in
+  turns for 89% of the time. At the peak that account committed less than half of what it did then, so it collapses where it should level off.
+  It makes up about half of the transfers that were given up.
+- **Half of all attempts take the slow path, even at the low rate and without hot keys.** With one slow voter in most sets, the last vote and the second round cost a fifth of the time.
+- A move took 1 s at the low rate, and 7 to 8 s at the peak, where 17 of 60 had not succeeded when the run ended.
+
+So the order of work at this size is to gather a hot account's transfers, to take coordination off slow nodes, and to send fewer packets, in that order. Cheaper evaluation gains nothing here.
+
+## Wrong guesses
+
+We expected founding and the first connections to be the trouble, as on 249 servers. Founding took 1.8 s, and opening 40 million accounts 4 s.
+We also expected a quarter of the peak to be an easy baseline, and it gave up transfers.
+
+## The other two loads
+
+At a quarter of the peak:
+
+600 nodes gave 57,304 answers a second for 30 s. Each took 13.01 packets and 4,031 bytes between nodes.
+
+| stage, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| inbox | 8.07 | ≤ 0.5 | ≤ 100 | 0.43 | 3.12 | 216 |
+| line | 27.13 | ≤ 0.1 | ≤ 500 | 0.00 | 3.86 | 567 |
+| no_attempt | 6.91 | ≤ 0.1 | ≤ 100 | 0.98 | 18.68 | 42.42 |
+| earlier_attempts | 3.44 | ≤ 0.1 | ≤ 0.1 | 0.00 | 0.00 | 59.17 |
+| quorum | 26.94 | ≤ 10 | ≤ 500 | 11.32 | 19.17 | 231 |
+| last_vote | 3.67 | ≤ 0.1 | ≤ 100 | 2.92 | 5.08 | 25.96 |
+| second_round | 19.35 | ≤ 0.1 | ≤ 500 | 6.57 | 13.41 | 193 |
+| parts | 22.74 | ≤ 0.1 | ≤ 500 | 7.06 | 13.75 | 204 |
+| answer | 3.02 | ≤ 0.5 | ≤ 100 | 0.34 | 2.20 | 32.43 |
+| **whole request** | 121 | ≤ 25 | ≤ 2500 | 33.88 | 64.31 | 1,372 |
+
+| wait, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| turn | 0.16 | ≤ 0.1 | ≤ 2 | 0.12 | 0.67 | 15.25 |
+| sending | 0.04 | ≤ 0.1 | ≤ 1 | 0.04 | 0.06 | 0.40 |
+| gathering | 0.66 | ≤ 0.5 | ≤ 5 | 0.48 | 1.73 | 6.57 |
+| socket | 1.21 | ≤ 0.1 | ≤ 50 | 0.29 | 2.84 | 19.32 |
+| lag | 0.36 | ≤ 0.1 | ≤ 5 | 0.23 | 1.90 | 16.85 |
+| hop | 14.32 | ≤ 5 | ≤ 200 | 7.33 | 18.20 | 123 |
+| sync | 3.35 | ≤ 2 | ≤ 50 | 2.39 | 10.32 | 55.19 |
+
+| threads | µs an answer | cores a node | the most | waiting for a core |
+|---|--:|--:|--:|--:|
+| core | 1,565 | 0.15 | 0.32 | 0.25 |
+| peers | 346 | 0.03 | 0.33 | 0.15 |
+| journal | 273 | 0.03 | 0.04 | 0.11 |
+| tessera | 223 | 0.02 | 0.10 | 0.08 |
+| store-load | 41.35 | 0.00 | 0.01 | 0.02 |
+| store-write | 39.05 | 0.00 | 0.01 | 0.02 |
+| bulk | 31.88 | 0.00 | 0.02 | 0.03 |
+| reserve | 20.06 | 0.00 | 0.01 | 0.01 |
+
+| the machines' cores | cores | % | µs an answer |
+|---|--:|--:|--:|
+| nodes, in their own code | 86.68 | 14.46 | 1,513 |
+| nodes, in the kernel | 61.59 | 10.27 | 1,075 |
+| other programs and interrupts | 143 | 23.84 | 2,495 |
+| kept back by the host | 102 | 16.94 | 1,773 |
+| idle while a disk works | 37.24 | 6.21 | 650 |
+| idle | 170 | 28.28 | 2,959 |
+
+| nodes | the quicker half | the slowest tenth | the slowest |
+|---|--:|--:|--:|
+| mean request, ms | 26.87 | 209 | 1,372 |
+| answers a second | 72.37 | 200 | 853 |
+| packets sent a second | 1,154 | 1,900 | 9,930 |
+| % of the time in turns | 12.30 | 31.28 | 88.51 |
+| % of the time that `core` waits for a core | 18.77 | 39.25 | 59.67 |
+| % of the machine kept back | 9.96 | 31.55 | 19.89 |
+| mean sync, ms | 2.08 | 17.10 | 31.62 |
+
+Uniform load at the peak:
+
+600 nodes gave 172,158 answers a second for 25 s. Each took 10.21 packets and 4,579 bytes between nodes.
+
+| stage, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| inbox | 54.40 | ≤ 2 | ≤ 1000 | 3.35 | 253 | 1,156 |
+| line | 29.04 | ≤ 0.1 | ≤ 1000 | 1.98 | 150 | 728 |
+| no_attempt | 2.66 | ≤ 0.1 | ≤ 100 | 1.89 | 7.57 | 21.37 |
+| earlier_attempts | 3.62 | ≤ 0.1 | ≤ 0.1 | 0.00 | 10.18 | 248 |
+| quorum | 75.50 | ≤ 50 | ≤ 1000 | 57.91 | 216 | 696 |
+| last_vote | 20.77 | ≤ 5 | ≤ 200 | 18.27 | 44.67 | 119 |
+| second_round | 42.56 | ≤ 20 | ≤ 500 | 30.78 | 110 | 549 |
+| parts | 72.00 | ≤ 50 | ≤ 1000 | 48.77 | 268 | 916 |
+| answer | 6.16 | ≤ 2 | ≤ 100 | 3.30 | 26.98 | 144 |
+| **whole request** | 309 | ≤ 150 | ≤ 5000 | 174 | 1,074 | 3,596 |
+
+| wait, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| turn | 1.31 | ≤ 0.5 | ≤ 20 | 1.42 | 9.28 | 48.64 |
+| sending | 0.03 | ≤ 0.1 | ≤ 1 | 0.03 | 0.23 | 1.01 |
+| gathering | 1.68 | ≤ 1 | ≤ 20 | 2.29 | 6.20 | 9.82 |
+| socket | 8.65 | ≤ 2 | ≤ 200 | 3.11 | 24.97 | 106 |
+| lag | 2.62 | ≤ 2 | ≤ 50 | 3.07 | 14.18 | 67.41 |
+| hop | 51.16 | ≤ 20 | ≤ 1000 | 23.95 | 132 | 521 |
+| sync | 7.54 | ≤ 5 | ≤ 100 | 7.70 | 37.05 | 99.73 |
+
+| threads | µs an answer | cores a node | the most | waiting for a core |
+|---|--:|--:|--:|--:|
+| core | 504 | 0.14 | 0.19 | 0.48 |
+| peers | 424 | 0.12 | 0.19 | 0.72 |
+| tessera | 105 | 0.03 | 0.05 | 0.23 |
+| journal | 57.18 | 0.02 | 0.02 | 0.18 |
+| store-load | 24.58 | 0.01 | 0.02 | 0.07 |
+| store-write | 19.44 | 0.01 | 0.01 | 0.05 |
+| bulk | 11.11 | 0.00 | 0.01 | 0.06 |
+| reserve | 8.25 | 0.00 | 0.01 | 0.02 |
+
+| the machines' cores | cores | % | µs an answer |
+|---|--:|--:|--:|
+| nodes, in their own code | 130 | 21.80 | 757 |
+| nodes, in the kernel | 71.72 | 11.99 | 417 |
+| other programs and interrupts | 210 | 35.14 | 1,221 |
+| kept back by the host | 91.70 | 15.33 | 533 |
+| idle while a disk works | 17.01 | 2.84 | 98.81 |
+| idle | 77.12 | 12.89 | 448 |
+
+| nodes | the quicker half | the slowest tenth | the slowest |
+|---|--:|--:|--:|
+| mean request, ms | 122 | 1,680 | 3,596 |
+| answers a second | 301 | 122 | 15.99 |
+| packets sent a second | 3,061 | 2,570 | 2,147 |
+| % of the time in turns | 36.94 | 70.60 | 91.19 |
+| % of the time that `core` waits for a core | 41.03 | 66.31 | 78.82 |
+| % of the machine kept back | 9.25 | 35.72 | 24.10 |
+| mean sync, ms | 5.95 | 47.61 | 99.73 |

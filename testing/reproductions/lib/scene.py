@@ -15,6 +15,7 @@ import threading
 import time
 import traceback
 import urllib.request
+import zlib
 from pathlib import Path
 
 from groups import in_group
@@ -244,6 +245,8 @@ def go_program(name, source):
 
 def rust_program(name, source):
     """The same for Rust. The crates must be in Cargo's cache. Set CARGO_TARGET_DIR to keep what is built."""
+    # Stories that run side by side share that folder, and must not take each other's program.
+    name = f"{name}-{zlib.crc32(source.encode())}"
     (folder := FOLDER / f"rust-{name}").joinpath("src").mkdir(parents=True)
     (folder / "Cargo.toml").write_text(
         f'[package]\nname = "{name}"\nedition = "2024"\n[workspace]\n[dependencies]\n'

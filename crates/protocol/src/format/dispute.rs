@@ -102,6 +102,15 @@ pub(crate) struct SavedDisputes {
     pub is_outvoted: bool,
 }
 
+/// What the settled disputes mean to one replica for the attempts that were then under way (W9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Aftermath {
+    /// A fellow that was outvoted may have evaluated the attempts up to this time on its wrong rows.
+    pub tainted_until: Timestamp,
+    /// This replica has won, so its word on those up to this time needs no second.
+    pub upheld_until: Timestamp,
+}
+
 impl Dispute {
     pub(crate) fn new(id: ShareId, at: Timestamp, checks: BTreeMap<NodeId, Option<Check>>) -> Self {
         let (request, keys, outvoted, informed, secondhand) = Default::default();
@@ -182,6 +191,15 @@ impl Dispute {
             None => quorum_has(&|_| true),
         };
         self.checks.iter().filter(|(_, check)| is_outvoted(**check)).map(|(node, _)| *node).collect()
+    }
+
+    /// Whether the node is a witness whose check has stood, with no other left against it.
+    pub(crate) fn is_won_by(&self, node: NodeId) -> bool {
+        self.checks.contains_key(&node)
+            && !self.outvoted.is_empty()
+            && !self.outvoted.contains(&node)
+            && !self.secondhand.contains(&node)
+            && self.difference_without(&self.outvoted).is_none()
     }
 
     pub(crate) fn settle(&mut self, outvoted: BTreeSet<NodeId>) {

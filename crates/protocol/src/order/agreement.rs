@@ -45,8 +45,8 @@ pub(crate) struct Agreement<T> {
     words: Vec<(NodeId, Word)>,
     /// Those whose parts second nothing (W6).
     secondhand: Vec<NodeId>,
-    /// Those that have said that they are outvoted, since they were last asked.
-    outvoted: Vec<NodeId>,
+    /// It has won a dispute, and so needs no second (W9).
+    upheld: Option<NodeId>,
     /// When it was first asked whether one witness must do.
     waits_since: Option<Instant>,
 }
@@ -86,7 +86,7 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
             parts: SmallVec::new(),
             words: Vec::new(),
             secondhand: Vec::new(),
-            outvoted: Vec::new(),
+            upheld: None,
             waits_since: None,
         }
     }
@@ -125,9 +125,13 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
     pub fn hear_recantation(&mut self, from: NodeId) {
         self.words.retain(|(node, _)| *node != from);
         self.parts.retain(|(node, _)| *node != from || self.is_reached);
-        if !self.outvoted.contains(&from) {
-            self.outvoted.push(from);
-        }
+        self.upheld.take_if(|node| *node == from);
+    }
+
+    /// Only what the node says next counts, since it may have spoken before its rows were put right.
+    pub fn hear_of_win(&mut self, from: NodeId) {
+        self.hear_recantation(from);
+        self.upheld = Some(from);
     }
 
     pub fn drop_rulings(&mut self) {
@@ -136,7 +140,6 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
 
     /// A voter may since have caught up, and rightly be waiting its turn. Returns those that must be asked again.
     pub fn drop_abstentions(&mut self) -> Nodes {
-        self.outvoted.clear();
         self.words.extract_if(.., |(_, word)| *word == Word::Abstains).map(|(node, _)| node).collect()
     }
 
@@ -157,13 +160,17 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
         self.is_reached = !self.parts.is_empty();
     }
 
-    /// Believes a part that nobody contradicts, and nobody is left to second.
+    /// Believes a part that is upheld, or one that nobody contradicts and nobody is left to second.
     pub fn believe_if_alone(&mut self, context: &Context) {
         self.waits_since.get_or_insert(context.now());
-        if !self.is_reached
-            && !self.parts.is_empty()
+        if self.is_reached {
+            return;
+        }
+        if let Some(index) = self.parts.iter().position(|(node, _)| Some(*node) == self.upheld) {
+            self.believe(index);
+        } else if !self.parts.is_empty()
             && self.rulings().next().is_none()
-            && (self.is_everyone(context, |node| self.has_heard(node)) || self.is_one_left(&context.map))
+            && self.is_everyone(context, |node| self.has_heard(node))
         {
             self.believe_if_unanimous(|_| true);
         }
@@ -264,24 +271,6 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
         })
     }
 
-    /// W9: replicas that are outvoted together do not abstain, since each knows of the other's wrong word. No such word is left
-    /// once every holder but one has taken its own back.
-    fn is_one_left(&self, map: &Map) -> bool {
-        let is_out = |node| {
-            self.outvoted.contains(&node)
-                && !self.has_part_of(node)
-                && self.words.iter().all(|(other, word)| *other != node || *word == Word::Abstains)
-        };
-        !self.outvoted.is_empty()
-            && map.electorate(self.generation).is_some_and(|them| {
-                let holds = |node| them.holders().contains(node);
-                them.holders().iter().filter(|&&node| !is_out(node)).count() == 1
-                    && them.is_quorum(them.those(is_out))
-                    && self.parts.iter().all(|(node, _)| holds(node))
-                    && self.words.iter().all(|(node, _)| holds(node))
-            })
-    }
-
     /// Whoever has applied gives no part any more, so its ruling and another's part must second each other.
     /// `rule_with` gives the ruling that a part of this generation leads to, if the other generations have parts.
     fn seconded_ruling(&self, map: &Map, rule_with: impl Fn(&Part) -> Option<Ruling>) -> Option<Ruling> {
@@ -312,8 +301,11 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
             || self.parts.iter().filter_map(|(node, part)| Some((*node, rule_with(part.as_ref())?)));
         let has_spoken = |node| self.has_word_of(node) || implied().any(|(other, _)| other == node);
         let is_unanimous = self.rulings().chain(implied().map(|(_, it)| it)).all(|other| other == ruling);
-        (is_unanimous && (self.is_everyone(context, has_spoken) || self.is_one_left(&context.map)))
-            .then_some(ruling)
+        (is_unanimous && self.is_everyone(context, has_spoken)).then_some(ruling)
+    }
+
+    fn upheld_ruling(&self) -> Option<Ruling> {
+        self.words.iter().find(|(node, _)| Some(*node) == self.upheld)?.1.ruling()
     }
 }
 
@@ -329,7 +321,6 @@ impl Agreement<Part> {
             parts: self.parts.iter().map(|(node, part)| (*node, part.slice(riders.clone()))).collect(),
             words: self.words.iter().map(|(node, said)| (*node, word(said))).collect(),
             secondhand: self.secondhand.clone(),
-            outvoted: self.outvoted.clone(),
             ..*self
         }
     }
@@ -357,7 +348,8 @@ pub(crate) fn ruling<'a, T: PartialEq + AsRef<Part> + 'a>(
         };
         // Each of two ranges has believed the part for which the other's word is in doubt.
         let is_shared = |ruling: &Ruling| others().flat_map(Agreement::rulings).any(|other| other == *ruling);
-        (one.rulings().find(is_shared))
+        (one.upheld_ruling())
+            .or_else(|| one.rulings().find(is_shared))
             .or_else(|| one.seconded_ruling(&context.map, rule_with))
             .or_else(|| one.lone_ruling(context, rule_with))
             .or_else(|| {

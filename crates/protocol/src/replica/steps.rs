@@ -1,6 +1,7 @@
 //! The steps that span several parts of a replica. They keep no state, and reach the parts only by their surfaces.
 
 mod abstain;
+mod aftermath;
 pub(super) mod delegate;
 mod dispute;
 mod forget;

@@ -57,7 +57,7 @@ fn no_write_gets_the_verdict_of_a_replica_that_is_outvoted_meanwhile() {
     }
 }
 
-fn cut_from_the_payee(cluster: &mut Script, machine: u32) -> RuleId {
+pub(super) fn cut_from_the_payee(cluster: &mut Script, machine: u32) -> RuleId {
     cluster.discard_messages(move |parcel, message| {
         parcel.from.0 == machine && RANGES[1].contains(&parcel.to.0) && matches!(message, Message::Share(..))
     })
@@ -83,6 +83,22 @@ fn no_other_range_goes_by_a_replica_that_is_outvoted_meanwhile() {
         cluster.run_for(FORGETTING * 5);
         assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
     }
+}
+
+/// The wrong replica dies before it can take its word back, and 3 has only a copy to go by.
+#[test]
+fn a_replica_that_a_majority_has_borne_out_is_believed_against_one_that_is_gone() {
+    let overdraft = |cluster: &mut Script| {
+        let call = begin_to_pay(cluster, 11, PAYEE, 50);
+        cluster.run_for(AT_ONCE);
+        cut_from_the_payee(cluster, 1);
+        call
+    };
+    let (mut cluster, _) = outvote_by_an_old_row(unattended_and_direct(&RANGES), overdraft, false);
+    cluster.destroy(1);
+    cluster.lift_all();
+    cluster.run_for(FORGETTING * 5);
+    assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
 }
 
 /// 1 has a wrong balance. 7 is to replace 3, which is gone, and has a copy of this source that it cannot compare.
@@ -139,8 +155,8 @@ fn the_word_of_a_replica_that_has_left_holds_up_no_other_range() {
     assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
 }
 
-/// 3 has copied the wrong balance of 1. Both apply the last payment, which on 2 waits for the payee's range to believe it.
-fn overdraw_on_two_replicas() -> Script {
+/// 3 has copied the wrong balance of 1, and no page shows that until the rule is lifted.
+pub(super) fn copy_the_wrong_balance() -> (Script, RuleId) {
     let mut cluster = funded(unattended_and_direct(&RANGES));
     cluster.plant(1, PAYER, Some("90"));
     copy_1_to_3(&mut cluster, false);
@@ -150,6 +166,12 @@ fn overdraw_on_two_replicas() -> Script {
     let pages = cluster.discard_messages(|parcel, message| parcel.to.0 <= 3 && is_evaluated(message));
     cluster.start(2);
     cluster.run_for(ms(500));
+    (cluster, pages)
+}
+
+/// 1 and 3 apply the last payment, which on 2 waits for the payee's range to believe it.
+fn overdraw_on_two_replicas() -> Script {
+    let (mut cluster, pages) = copy_the_wrong_balance();
     let (guards, operations) = payment(Operation::Add, PAYEE, 50);
     cluster.write(11, guards, operations);
     for payee in [PAYEE, "k0/a-near"] {
@@ -180,7 +202,7 @@ fn one_of_two_wrong_replicas_takes_back_only_its_own_word() {
         }
         cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
         cluster.run_for(FORGETTING * 3);
-        assert_balance(&cluster, RANGES[1], PAYEE, "0");
+        assert_balance(&cluster, RANGES[1], PAYEE, if kept_is_heard { "6" } else { "0" });
         cluster.lift_all();
         cluster.run_for(FORGETTING * 5);
         assert_balance(&cluster, RANGES[1], PAYEE, "6");

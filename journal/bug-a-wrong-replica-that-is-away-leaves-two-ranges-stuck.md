@@ -1,6 +1,6 @@
 # A wrong replica that is away leaves two ranges stuck
 
-**This bug is open, and no fix was tried.** It needs a wrong row on two replicas, and costs availability only.
+**This bug has since been [fixed](going-by-the-winner-of-a-dispute.md).** It needs a wrong row on two replicas, and costs availability only.
 
 **Found by** an independent, model-run test of [the fix for two outvoted replicas](bug-keeping-the-right-replica-leaves-two-ranges-stuck.md).
 

@@ -1,6 +1,6 @@
 # Keeping the right replica leaves two ranges stuck
 
-**This bug is fixed for two outvoted replicas, and open after a restart.** It needs a wrong row, and costs availability only. [An earlier fix](bug-another-range-goes-by-an-outvoted-replica.md) brought it, and stays, because the bug before it made money.
+**This bug is fixed,** by [a rule](going-by-the-winner-of-a-dispute.md) that has replaced the fix below. It needs a wrong row, and costs availability only. [An earlier fix](bug-another-range-goes-by-an-outvoted-replica.md) brought it, and stays, because the bug before it made money.
 
 **Found by** an independent, model-run test of that fix.
 

@@ -389,6 +389,30 @@ fn a_delegate_takes_back_the_word_of_a_voter_that_restarts() {
     }
 }
 
+/// R14. 4 has counted a quorum of its range for 1, which has yet to hear from its own. 7 holds neither range.
+#[test]
+fn a_delegate_takes_back_the_quorum_of_a_partner_whose_voter_restarts() {
+    for (restarts, is_finished) in [(7, true), (SECONDER, false)] {
+        let mut plan = plan(&RANGES);
+        plan.timing.fence = ms(2000);
+        let mut cluster = settled(Plan { tallies: true, ..plan });
+        let is_secure = |message: &Message| matches!(message, Message::Share(_, ToShare::Secure(_)));
+        let secure = watch(&mut cluster, move |parcel, message| parcel.from.0 == 1 && is_secure(message));
+        let own = cluster.hold_messages(|parcel, message| (2..=3).contains(&parcel.from.0) && is_applied(message));
+        let (_, covered) =
+            write_until(&mut cluster, |parcel, message| parcel.from.0 == DELEGATE && is_covered(message));
+        cluster.lift(covered);
+        cluster.run_for(ms(1));
+        restart(&mut cluster, &[restarts]);
+        cluster.append(restarts, &["k0/other"]);
+        cluster.run_for(ms(5));
+        cluster.lift(own);
+        cluster.run_for(ms(200));
+        assert_eq!(secure.get() > 0, is_finished, "{restarts} has restarted");
+        cluster.finish();
+    }
+}
+
 /// That is also how a replica in quarantine stands.
 #[test]
 fn a_delegate_that_is_not_vouched_for_passes_nothing_on() {

@@ -198,6 +198,24 @@ fn a_star_is_finished_unasked_although_one_spoke_was_done_before_its_hub_had_the
     }
 }
 
+/// `R14-discount-strangers`. 10 holds none of the star's ranges.
+#[test]
+fn the_early_word_of_a_spoke_outlasts_the_restart_of_a_stranger() {
+    let mut cluster = hasty_bank();
+    warm_up(&mut cluster);
+    cluster.run_for(ms(1));
+    let ruling = hold_ruling_of_hub(&mut cluster);
+    assert_eq!(pay_busy_merchant(&mut cluster, [10, 20]).map(|it| verdict(&mut cluster, it)), [DONE; 2]);
+    cluster.run_for(ms(9));
+    restart(&mut cluster, &[10]);
+    let call = add(&mut cluster, 10, &[("k0.other", 1)]);
+    assert_eq!(verdict(&mut cluster, call), DONE);
+    cluster.lift(ruling);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!(cluster.count(Event::DelegationCalledOff), 0);
+    end(cluster, [130, 90, 80]);
+}
+
 /// `S-early-word-covers-all`.
 #[test]
 fn the_early_word_of_one_spoke_does_not_finish_a_star_that_another_has_yet_to_apply() {

@@ -3,9 +3,11 @@
 //! It lies in the attempt's record, so that what a voter has said is taken back there if its disk is lost (R14).
 
 use smallvec::SmallVec;
-use tessera_map::{Electorate, Nodes};
+use tessera_map::Electorate;
 use tessera_model::{GenerationId, NodeId};
 
+use super::appliers::Appliers;
+use crate::context::Context;
 use crate::format::delegates::Partners;
 
 /// A role only ever gives way to one further down.
@@ -29,14 +31,14 @@ pub(in crate::replica) enum Role {
 
 /// A delegate's count of those who have durably applied the attempt (R12).
 pub(in crate::replica) struct Count {
-    applied_by: Nodes,
+    own: Appliers,
     partners: SmallVec<[Partner; 1]>,
 }
 
 struct Partner {
     generation: GenerationId,
     delegate: NodeId,
-    is_covered: bool,
+    appliers: Appliers,
     is_told: bool,
 }
 
@@ -64,40 +66,40 @@ impl Role {
 }
 
 impl Count {
-    pub fn new(partners: Partners, is_covered: impl Fn(GenerationId) -> bool) -> Box<Self> {
+    /// `known` gives what the replica has heard of a generation so far.
+    pub fn new(partners: Partners, known: impl Fn(GenerationId) -> Option<Appliers>) -> Box<Self> {
         let partner = |(generation, delegate)| Partner {
             generation,
             delegate,
-            is_covered: is_covered(generation),
+            appliers: known(generation).unwrap_or_default(),
             is_told: false,
         };
-        Box::new(Self { applied_by: Nodes::new(), partners: partners.into_iter().map(partner).collect() })
+        Box::new(Self { own: Appliers::default(), partners: partners.into_iter().map(partner).collect() })
     }
 
-    pub fn note_applied(&mut self, node: NodeId) {
-        if !self.applied_by.contains(&node) {
-            self.applied_by.push(node);
-        }
+    pub fn note_applied(&mut self, electorate: Option<&Electorate>, node: NodeId) {
+        self.own.note(electorate, node);
     }
 
     pub fn note_covered(&mut self, generation: GenerationId) {
         let partner = self.partners.iter_mut().find(|partner| partner.generation == generation);
-        partner.into_iter().for_each(|partner| partner.is_covered = true);
+        partner.into_iter().for_each(|partner| partner.appliers.note_quorum());
     }
 
-    pub(super) fn discount(&mut self, node: NodeId) {
-        self.applied_by.retain(|other| *other != node);
+    pub(super) fn discount(&mut self, context: &Context, own: GenerationId, node: NodeId) {
+        self.own.discount(context, own, node);
+        self.partners.iter_mut().for_each(|it| it.appliers.discount(context, it.generation, node));
     }
 
     /// Has each partner told once, when quorums have applied the attempt here and behind all the other partners.
     /// Returns whether they have in every range.
     pub fn advance(&mut self, electorate: &Electorate, mut tell: impl FnMut(GenerationId, NodeId)) -> bool {
-        if !electorate.quorum(|node| self.applied_by.contains(&node)) {
+        if !self.own.are_a_quorum_of(electorate) {
             return false;
         }
-        let uncovered = self.partners.iter().filter(|partner| !partner.is_covered).count();
+        let uncovered = self.partners.iter().filter(|partner| !partner.appliers.is_covered()).count();
         for partner in
-            self.partners.iter_mut().filter(|partner| uncovered == usize::from(!partner.is_covered))
+            self.partners.iter_mut().filter(|partner| uncovered == usize::from(!partner.appliers.is_covered()))
         {
             if !std::mem::replace(&mut partner.is_told, true) {
                 tell(partner.generation, partner.delegate);

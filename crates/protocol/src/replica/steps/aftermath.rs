@@ -8,7 +8,7 @@ use tessera_model::{GenerationId, NodeId, Timestamp};
 use crate::context::Context;
 use crate::format::dispute::{Aftermath, Dispute};
 use crate::format::attempt::ShareId;
-use crate::format::fact::Fact;
+use crate::context::journal::Fact;
 use crate::replica::Replica;
 
 impl Replica {
@@ -45,7 +45,7 @@ impl Replica {
     pub(super) fn is_upheld(&self, context: &Context, id: ShareId) -> bool {
         id.attempt.time <= self.disputes.aftermath.upheld_until
             && !self.disputes.are_open()
-            && crate::format::voice::has_witnesses(&context.map)
+            && context.map.version().has_upheld_winners()
     }
 
     pub(in crate::replica) fn on_upheld(
@@ -59,7 +59,7 @@ impl Replica {
     }
 
     pub(super) fn save_aftermath(&self, context: &mut Context) {
-        if crate::format::voice::has_witnesses(&context.map) {
+        if context.map.version().has_upheld_winners() {
             context.write(Fact::Aftermath(self.group.id(), self.disputes.aftermath));
         }
     }

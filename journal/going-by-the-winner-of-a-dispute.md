@@ -25,7 +25,7 @@ How far a win reaches is journaled, as the taint now is. Renewing it at a restar
 
 - For the attempts under way, the winner is believed even if a second witness could be had. That matters only if the winner has a wrong row of its own at that moment, and those attempts are overdue.
 - Two operators who keep different replicas across a partition can now make another range go by either. Before, it waited for ever.
-- It needs cluster version 10. Until an upgrade is finalized, keeping one replica against two wrong ones stalls again, as it did before `is_one_left`. Finalizing frees it, since the win is noted under either version.
+- It needs cluster version 10. Until an upgrade is finalized, keeping one replica against two wrong ones stalls again, as it did before `is_one_left`. Finalizing should free it, if the kept node has not restarted meanwhile. That was not tried.
 - A wrong replica that was away before its checks were in the dispute is not outvoted. The payee's range goes on, but the payer's halts once more when that replica returns, and the operator keeps the same replica again.
 
 **A changed test.** `one_of_two_wrong_replicas_takes_back_only_its_own_word` demanded that the payee has 0 while a wrong replica is unheard. Where the kept replica is heard, it now demands the right balance of 6 at that point. Where it is not, it demands 0 as before.

@@ -4,12 +4,12 @@ n2 is killed once the replicas differ, and misses a payment within the range. Th
 
 What must happen: n1 and n2 take copies, and the payments get verdicts (docs/troubleshooting.md, "Replicas differ").
 
-What happens: the payee's key stays in doubt, though all nodes are up.
+What the bug did: the payee's key stayed in doubt, though all nodes were up.
 
-The cause: n2 gets its copy at once, and then gives second-hand parts. n1 has applied more than n3, so it gets none. It takes its word
-back, but does not abstain. One such replica is too few for `is_one_left`.
+The cause: n2 got its copy at once, and then gave second-hand parts. n1 had applied more than n3, so it got none. It took its word
+back, but did not abstain, so the payee's range believed nobody.
 
-EARLY=1 kills n2 before its checks are in the disputes. It is then never outvoted, and its wrong rulings stand.
+EARLY=1 kills n2 before its checks are in the disputes. It is then not outvoted, and n3 must be kept once more.
 CONTROL=1 leaves n2 running.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """n3 was once outvoted and repaired. Later n1 has a wrong balance, and n2 is dead. Three payments halt the range. n1 is restarted, and the
-operator keeps n3. The payments must get verdicts. They get none: the restart has renewed n1's taint from the old dispute
-(`end_replay`), so it does not abstain. CONTROL=1 leaves out the earlier wrong row.
+operator keeps n3. The payments must get verdicts. They got none: the restart renewed n1's taint from the old dispute,
+so it did not abstain. CONTROL=1 leaves out the earlier wrong row.
 """
 
 import os

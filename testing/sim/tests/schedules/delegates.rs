@@ -398,7 +398,8 @@ fn a_delegate_takes_back_the_quorum_of_a_partner_whose_voter_restarts() {
         let mut cluster = settled(Plan { tallies: true, ..plan });
         let is_secure = |message: &Message| matches!(message, Message::Share(_, ToShare::Secure(_)));
         let secure = watch(&mut cluster, move |parcel, message| parcel.from.0 == 1 && is_secure(message));
-        let own = cluster.hold_messages(|parcel, message| (2..=3).contains(&parcel.from.0) && is_applied(message));
+        let own =
+            cluster.hold_messages(|parcel, message| (2..=3).contains(&parcel.from.0) && is_applied(message));
         let (_, covered) =
             write_until(&mut cluster, |parcel, message| parcel.from.0 == DELEGATE && is_covered(message));
         cluster.lift(covered);

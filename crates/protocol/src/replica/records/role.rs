@@ -98,8 +98,10 @@ impl Count {
             return false;
         }
         let uncovered = self.partners.iter().filter(|partner| !partner.appliers.is_covered()).count();
-        for partner in
-            self.partners.iter_mut().filter(|partner| uncovered == usize::from(!partner.appliers.is_covered()))
+        for partner in self
+            .partners
+            .iter_mut()
+            .filter(|partner| uncovered == usize::from(!partner.appliers.is_covered()))
         {
             if !std::mem::replace(&mut partner.is_told, true) {
                 tell(partner.generation, partner.delegate);

@@ -6,9 +6,9 @@
 use tessera_model::{GenerationId, NodeId, Timestamp};
 
 use crate::context::Context;
-use crate::format::dispute::{Aftermath, Dispute};
-use crate::format::attempt::ShareId;
 use crate::context::journal::Fact;
+use crate::format::attempt::ShareId;
+use crate::format::dispute::{Aftermath, Dispute};
 use crate::replica::Replica;
 
 impl Replica {

@@ -80,7 +80,8 @@ fn the_replica_that_is_kept_is_believed_although_a_wrong_one_is_away() {
     for goes_early in [false, true] {
         let (mut cluster, pages) = copy_the_wrong_balance();
         let checks = cluster.discard_messages(move |parcel, message| {
-            let is_check = matches!(message, Message::Range(_, ToRange::WideChecks(_) | ToRange::Disputes(_)));
+            let is_check =
+                matches!(message, Message::Range(_, ToRange::WideChecks(_) | ToRange::Disputes(_)));
             goes_early && is_check && [parcel.from.0, parcel.to.0].contains(&3)
         });
         overdraw(&mut cluster);
@@ -109,7 +110,10 @@ fn an_earlier_win_lets_no_later_attempt_go_by_one_replica() {
         let mut cluster = after_a_dispute();
         cluster.plant(1, PAYER, Some("90"));
         cluster.discard_messages(|_, message| {
-            matches!(message, Message::Range(_, ToRange::WideChecks(_)) | Message::Share(_, ToShare::Found(_)))
+            matches!(
+                message,
+                Message::Range(_, ToRange::WideChecks(_)) | Message::Share(_, ToShare::Found(_))
+            )
         });
         [2, 3].into_iter().for_each(|machine| _ = cut_from_the_payee(&mut cluster, machine));
         begin_to_pay(&mut cluster, 11, PAYEE, 50);

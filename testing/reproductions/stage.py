@@ -80,7 +80,7 @@ def tools(tessera: Path) -> dict[str, str]:
         "CLASSPATH": f"{ROOT}/clients/java/target/classes:{ROOT}/clients/java/target/lib/*",
         "PYTHONPATH": f"{LIBRARY}:{ROOT}/clients/python/examples",
         "PYTHONUNBUFFERED": "1",
-        "TESSERA_OLD": f"{ROOT}/target/83d66be6/target/release/tessera",
+        "TESSERA_OLD": f"{ROOT}/target/f5448d2f/target/release/tessera",
         "TESSERA_REPO": str(ROOT),
     }
 

@@ -22,7 +22,11 @@ pub fn decode_map(bytes: &[u8]) -> Result<Map, Invalid> {
 /// The map with which a cluster is to be founded.
 pub fn decode_first_map(bytes: &[u8]) -> Result<Map, Invalid> {
     let unsound = || Invalid::new("map", "must be of epoch 1, and give every key to founders");
-    Some(decode_map(bytes)?).filter(is_founding).ok_or_else(unsound)
+    let map = decode_map(bytes)?;
+    if !map.version().is_served() {
+        return Err(Invalid::new("map", "is of a cluster version that this release no longer serves"));
+    }
+    Some(map).filter(is_founding).ok_or_else(unsound)
 }
 
 /// The protocol takes it for granted that a map's ranges cover every key once.

@@ -24,7 +24,7 @@ pub struct TaggedResponse<'a>(pub u64, pub Result<&'a Answer, &'a Status>);
 pub fn status_of_failure(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
-        Failure::IdExpired | Failure::IdAhead | Failure::NeedsUpgrade => Code::OutOfRange,
+        Failure::IdExpired | Failure::IdAhead => Code::OutOfRange,
         Failure::Aborted | Failure::Unreachable(_) | Failure::TimeInDoubt => Code::Aborted,
         Failure::Stale => Code::FailedPrecondition,
         Failure::Overloaded | Failure::DiskFull(_) => Code::ResourceExhausted,

@@ -110,7 +110,6 @@ fn a_code_promises_no_more_than_its_failure() {
         (Failure::Stale, Code::FailedPrecondition),
         (Failure::IdExpired, Code::OutOfRange),
         (Failure::IdAhead, Code::OutOfRange),
-        (Failure::NeedsUpgrade, Code::OutOfRange),
         (Failure::Aborted, Code::Aborted),
         (Failure::TimeInDoubt, Code::Aborted),
         (Failure::Unreachable(RangeId(1)), Code::Aborted),

@@ -178,21 +178,6 @@ pub enum Refusal {
     TooManyRevoked,
 }
 
-impl Vacancy {
-    /// No member has this id.
-    const NOBODY: NodeId = NodeId(0);
-
-    /// A member applies for this to be sent a map that is newer than its own, which may be too old to allow any other message.
-    /// Every release answers a member's application with its map, and none admits a node to a vacancy that cannot exist.
-    pub fn map_request(known: Epoch) -> Self {
-        Self { namesake: Some(Self::NOBODY), removals: known.0 }
-    }
-
-    pub fn requests_map_after(self) -> Option<Epoch> {
-        (self.namesake == Some(Self::NOBODY)).then_some(Epoch(self.removals))
-    }
-}
-
 impl Map {
     pub fn vacancy(&self, name: &str) -> Vacancy {
         Vacancy { namesake: self.member_named(name).map(|member| member.id), removals: self.header.removals }

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tessera_model::NodeId;
 
-use crate::{ClusterVersion, Map, Move, Nodes, Reason};
+use crate::{Map, Move, Nodes, Reason};
 
-/// Oldest first. Below cluster version 9 there is room for one.
+/// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedMoves", into = "EncodedMoves")]
 pub struct PastMoves(Vec<Move>);
@@ -65,14 +65,10 @@ impl PastMoves {
             let nodes = shunned.into_iter().chain(past.chosen().filter(|node| replicas.contains(node)));
             let new = Nodes::from_iter(nodes.filter(|node| !bound.contains(node)));
             if kept.is_empty() || !new.is_empty() {
-                kept.push((past, !new.is_empty()));
+                kept.push(past);
             }
             bound.extend(new);
         }
-        if map.version() < ClusterVersion::V9 {
-            kept.sort_by_key(|(_, binds)| !binds);
-            kept.truncate(1);
-        }
-        self.0.extend(kept.into_iter().rev().map(|(past, _)| past));
+        self.0.extend(kept.into_iter().rev());
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_model::{ClusterId, Epoch, Timestamp};
 
-use crate::{ClusterVersion, Edit, Fate, Map, Removal};
+use crate::{Edit, Fate, Map, Removal};
 
 /// It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,6 @@ impl Map {
         removed: impl IntoIterator<Item = (String, Option<u64>)>,
     ) -> Self {
         assert_eq!(self.epoch(), Epoch(1), "only a new cluster is restored");
-        assert!(self.version() >= ClusterVersion::V8, "no older map can say so");
         self.header.extension.restored = Some(cut.into());
         for (name, removal_secret) in removed {
             let fate = if self.member_named(&name).is_some() { Fate::Reused } else { Fate::Removed };

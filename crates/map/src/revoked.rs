@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::Epoch;
 
-use crate::{ClusterVersion, Map, Refusal};
+use crate::{Map, Refusal};
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,16 +49,13 @@ impl Map {
     #[must_use]
     pub fn revoking(mut self, revoked: Revoked) -> Self {
         assert_eq!(self.epoch(), Epoch(1), "a later map changes only by a new epoch");
-        assert!(self.version() >= ClusterVersion::V8, "no older map can say so");
         self.header.extension.revoked = revoked;
         self
     }
 
     /// The admin who made the latest change is never on the list, so one is always left.
     pub(crate) fn set_revoked(&mut self, name: &str, by: &str, is_revoked: bool) -> Result<(), Refusal> {
-        if self.version() < ClusterVersion::V8 {
-            return Err(Refusal::Outdated);
-        } else if name == by || self.revoked().contains(by) {
+        if name == by || self.revoked().contains(by) {
             return Err(Refusal::LockOut(by.into()));
         }
         let others = self.revoked().names().filter(|&other| other != name);

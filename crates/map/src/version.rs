@@ -1,7 +1,8 @@
 //! The cluster version, which says what formats the members may write.
 //!
 //! Formats only grow, and nothing is converted. Every build reads all that was written since version 7, and writes a
-//! newer form only under a map that has begun the version of that form.
+//! newer form only under a map that has begun the version of that form. Versions 7 and 8 are no longer served: under
+//! such a map a node goes by version 9, and takes no request until it has begun that.
 
 mod features;
 
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
-use crate::{ArchiveSetting, Map, Refusal, Restored, Revoked};
+use crate::{ArchiveSetting, Change, Map, Refusal, Restored, Revoked};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -24,7 +25,12 @@ pub enum ClusterVersion {
 impl ClusterVersion {
     /// The newest that this build knows, at which new clusters begin.
     pub const NEWEST: Self = Self::V10;
-    pub const OLDEST: Self = Self::V7;
+    /// The oldest at which a cluster serves.
+    pub const OLDEST: Self = Self::V9;
+
+    pub fn is_served(self) -> bool {
+        self >= Self::OLDEST
+    }
 
     pub fn numbered(number: u32) -> Option<Self> {
         [Self::V7, Self::V8, Self::V9, Self::V10].into_iter().find(|version| version.number() == number)
@@ -187,6 +193,17 @@ impl Map {
             self.header.extension.v10.get_or_insert(V10::since(epoch));
         }
         Ok(())
+    }
+
+    /// The version whose forms a node writes under this map, and that its peers must therefore speak.
+    pub fn written_version(&self) -> ClusterVersion {
+        self.version().max(ClusterVersion::OLDEST)
+    }
+
+    /// What the members of a cluster that is too old to serve do first, unasked.
+    pub fn migration(&self) -> Option<Change> {
+        let version = ClusterVersion::OLDEST.number();
+        (!self.version().is_served()).then(|| Change::Finalize { version, last_node: self.last_node() })
     }
 
     pub fn version(&self) -> ClusterVersion {

@@ -58,7 +58,7 @@ impl Error {
             Self::NotOurs(_)
             | Self::Mismatched(_)
             | Self::UnknownFormat(_)
-            | Self::Exit(Exit::Foreign(_) | Exit::MovedTooEarly(_) | Exit::RunsElsewhere(_)) => 65,
+            | Self::Exit(Exit::Foreign(_) | Exit::RunsElsewhere(_)) => 65,
             Self::Listen { .. } => 69,
             Self::Thread(_) => 71,
             Self::Disk { cause, .. } if matches!(Failure::of_text(cause), Failure::Limit(_)) => 71,
@@ -129,11 +129,9 @@ impl From<Exit> for Fault {
             Exit::Reinstate { disk, present } => Self::Reinstated { disk, present },
             Exit::PassesOver => Self::Restart(exit.to_string()),
             Exit::Disowned => Self::Untrusted(exit.to_string()),
-            Exit::Removed
-            | Exit::Refused(_)
-            | Exit::Foreign(_)
-            | Exit::MovedTooEarly(_)
-            | Exit::RunsElsewhere(_) => Error::Exit(exit).into(),
+            Exit::Removed | Exit::Refused(_) | Exit::Foreign(_) | Exit::RunsElsewhere(_) => {
+                Error::Exit(exit).into()
+            }
         }
     }
 }

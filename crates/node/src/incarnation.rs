@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::thread;
 
+use tessera_map::{ClusterVersion, Map};
 use tessera_model::Position;
 use tessera_protocol::{Replay, Shelved};
 use tokio::sync::oneshot;
@@ -114,9 +115,11 @@ impl Process {
         let report = node.report();
         if let Some(incarnation) = report.incarnation {
             info!(life = incarnation.0, "starting on this data folder");
-            if report.awaits_upgrade {
+            if let Some(version) = node.map().map(Map::version).filter(|version| !version.is_served()) {
                 warn!(
-                    "this node has new addresses, and can use them only once a peer says that `tessera upgrade finalize` has run"
+                    "this folder is of cluster version {version}. The node serves once a majority of the system range runs \
+                     this release, which then begins version {} by itself. No release before 0.9.0 can open the folder again",
+                    ClusterVersion::OLDEST
                 );
             }
         } else {

@@ -249,7 +249,6 @@ enum Job {
     Slices,
     Bases,
     Audit,
-    Deferred,
 }
 
 impl Link {

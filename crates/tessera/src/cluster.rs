@@ -300,9 +300,6 @@ impl Cluster {
             untried.retain(|address| *address != *leaver.profile.client_address);
         }
         loop {
-            if !request.keepers.is_empty() {
-                self.turn_to_one_that_heeds(&request.keepers, &untried).await?;
-            }
             let answer = ask(&self.address, CHANGE, async |admin| admin.change(request.clone()).await).await;
             untried.retain(|address| *address != self.address);
             if answer.as_ref().is_err_and(|status| status.code() == Code::ResourceExhausted)

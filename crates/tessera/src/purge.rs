@@ -150,9 +150,6 @@ async fn ask_all(epoch: Epoch, orders: impl Iterator<Item = (&Member, pb::PurgeR
             };
         match answer {
             Ok(answer) => answer.kept.iter().map(|place| format!("{name}: {place}")).collect(),
-            Err(status) if status.code() == tonic::Code::Unimplemented => {
-                vec![format!("{name}: its release cannot purge")]
-            }
             Err(status) => vec![format!("{name}: {}", status.message())],
         }
     });

@@ -52,10 +52,6 @@ pub struct Restore {
 }
 
 impl Args {
-    pub fn is_given(&self) -> bool {
-        self.restore.is_some()
-    }
-
     pub async fn open(self) -> Result<Option<Restore>> {
         let Self { restore: Some(url), at: chosen, access } = self else { return Ok(None) };
         let url = url.parse::<Location>()?.to_string();

@@ -61,7 +61,6 @@ impl RollCall {
                     let token =
                         if let Some(Place::CandidateToken(token)) = place { Some(token) } else { None };
                     let (profile, clock) = (profile.unwrap_or_default(), Timestamp(clock));
-                    let newest_version = crate::upgrade::newest_version(newest_version);
                     self.answers.push(Answer {
                         address,
                         profile,

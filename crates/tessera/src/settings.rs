@@ -8,11 +8,10 @@ use humantime::format_duration;
 use serde_json::json;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
-use tessera_map::{Autopilot, ClusterVersion, Map, SettingsChange};
+use tessera_map::{Autopilot, Map, SettingsChange};
 
 use crate::cluster::Cluster;
 use crate::common::Common;
-use crate::exit::Exit;
 
 /// Show the cluster's settings, or change them while it runs
 #[derive(clap::Args)]
@@ -129,11 +128,6 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         true => Cluster::newest(&common.addr).await?,
         false => Cluster::current(&common.addr).await?,
     };
-    if args.verify_all_writes.is_some() && cluster.map.version() < ClusterVersion::V8 {
-        return Err(Exit::Refused.because(
-            "verify-all-writes needs cluster version 8, which begins with it on; upgrade every node, then run `tessera upgrade finalize`",
-        ));
-    }
     if change != pb::SettingsChange::default() {
         let made = |map: &Map| SettingsChange::from(change).applied_to(map.settings()) == *map.settings();
         cluster.change(Change::Configure(change), made).await?;

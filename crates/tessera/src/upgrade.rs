@@ -55,12 +55,7 @@ pub fn release() -> String {
 
 pub fn parse_version(text: &str) -> Result<ClusterVersion, String> {
     let unknown = || format!("this release speaks cluster versions {} to {NEWEST}", ClusterVersion::OLDEST);
-    text.parse().ok().and_then(ClusterVersion::numbered).ok_or_else(unknown)
-}
-
-/// A release that speaks only version 7 reports none.
-pub fn newest_version(reported: u32) -> u32 {
-    reported.max(ClusterVersion::V7.number())
+    text.parse().ok().and_then(ClusterVersion::numbered).filter(|it| it.is_served()).ok_or_else(unknown)
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
@@ -144,8 +139,7 @@ impl Node {
     fn of(member: &Member, answer: Option<pb::IdentifyResponse>) -> Self {
         let name = member.profile.name.clone();
         let answer = answer.filter(|answer| answer.profile.as_ref().is_some_and(|it| it.name == name));
-        let (newest_version, release) =
-            answer.map(|it| (newest_version(it.newest_version), it.version)).unzip();
+        let (newest_version, release) = answer.map(|it| (it.newest_version, it.version)).unzip();
         Self { name, newest_version, release }
     }
 }

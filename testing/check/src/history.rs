@@ -99,7 +99,6 @@ enum StoredFailure {
     Unknown,
     Stale,
     IdAhead,
-    NeedsUpgrade,
     TimeInDoubt,
 }
 

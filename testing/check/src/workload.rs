@@ -85,7 +85,7 @@ pub struct Mix {
     pub quiet_percent: u32,
     /// All those adds have one balance in common, and so can form stars.
     pub merchant: bool,
-    /// Some transactions have the guard `before_unix_ms`, which needs cluster version 8.
+    /// Some transactions have the guard `before_unix_ms`.
     pub deadlines: bool,
 }
 
@@ -242,12 +242,7 @@ impl Workload {
     pub fn worth_resending(reply: &Reply) -> bool {
         !matches!(
             reply,
-            Ok(_)
-                | Err(Failure::IdReused
-                    | Failure::IdExpired
-                    | Failure::IdAhead
-                    | Failure::Stale
-                    | Failure::NeedsUpgrade)
+            Ok(_) | Err(Failure::IdReused | Failure::IdExpired | Failure::IdAhead | Failure::Stale)
         )
     }
 

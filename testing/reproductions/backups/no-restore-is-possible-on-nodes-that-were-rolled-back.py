@@ -11,12 +11,11 @@ The old command still works, but nothing says so, and it has the restore bugs th
 
 The cause: `conflicts_with = "cluster_version"` in crates/tessera/src/restore.rs dates from when only version 8 could restore.
 
-TESSERA_OLD names the build of 9552655c, or that of 83d66be6 beside it. CONTROL=1 runs the spare nodes on this release.
+TESSERA_OLD names the build of the last release. CONTROL=1 runs the spare nodes on this release.
 """
 
 from fleet import CONTROL, DIR, NEW, OLD, Node, address, found, must, not_staged, say, tessera, verdict
 
-OLD = OLD and OLD.replace("83d66be6", "9552655c")
 if not OLD:
     not_staged("TESSERA_OLD is not set")
 archive = f"file://{DIR}/archive"
@@ -32,7 +31,7 @@ spares = [Node(number, zone, NEW if CONTROL else OLD, flags) for number, zone in
 for node in spares:
     node.join = [address(other.slot, 1) for other in spares]
     node.start()
-for more in [], ["--cluster-version", 8]:
+for more in [], ["--cluster-version", 9]:
     code, text = tessera("init", "--restore", archive, *more)
     say(code, text)
     if code == 0:

@@ -23,8 +23,9 @@ from small_cluster import CONTROL, Cluster, need, payment, play, until
 
 def story() -> tuple[bool, str]:
     cluster = Cluster(3, zones="abc")
-    # At version 9, n3 is outvoted before it writes a base.
-    cluster.found({"": "n1 n2 n3"}, flags=("--cluster-version", 8))
+    cluster.found({"": "n1 n2 n3"})
+    # Otherwise n3 is outvoted before it writes a base.
+    cluster.must("settings", "--verify-all-writes", "false")
     cluster.open_accounts("n1", {"acct/alice": 100})
     cluster.must("backup", "start", "--to", cluster.archive, "--tick", "100ms")
 

@@ -15,7 +15,7 @@ exceptions of the forgotten floors. So n4 believes that its fellows have applied
 
 The timing can miss, so one pass proves little. two-stragglers-undo-a-confirmed-debit-and-the-money-is-spent-again.py is surer.
 
-CONTROL=1 founds the cluster at version 8. With CONTROL=awake, n4 is not suspended.
+With CONTROL=1, n4 is not suspended.
 """
 
 import os
@@ -30,7 +30,7 @@ from small_cluster import CONTROL, Cluster, need, pb, play, puts, until
 
 ACCOUNTS = [f"a{number}" for number in range(7)]
 FELLOWS = "n1", "n2", "n3"
-IS_SUSPENDED = os.environ.get("CONTROL") != "awake"
+IS_SUSPENDED = not CONTROL
 
 
 def found():
@@ -42,8 +42,7 @@ def found():
     cluster.kill("n4")
     with patch.dict(os.environ, LD_PRELOAD=str(library), MACHINE=str(dials)):
         cluster.start("n4", wait=False)
-    version = ["--cluster-version", 8] if CONTROL else []
-    cluster.must("init", "--replicas", 5, "--ranges", 1, "--split-at", "z", *version)
+    cluster.must("init", "--replicas", 5, "--ranges", 1, "--split-at", "z")
     cluster.must("settings", "--autopilot", "paused")
     places = {*FELLOWS, "n4", "n5"}, {"n1", "n2", "n5", "n6", "n7"}
     for it, wanted in zip(cluster.must("status")["ranges"], places, strict=False):

@@ -13,7 +13,7 @@ misreads the incomplete lists of `Checker::news`, and so n3 leaves the older wri
 
 With FAULT=cut, n3 runs on, and what it sends to n1 and n2 is dropped instead. That is a race, which shows the bug in about half the runs.
 
-CONTROL=1 founds the cluster at version 8, whose blocks leave nothing out. With CONTROL=awake, n3 is not suspended.
+With CONTROL=1, n3 is not suspended.
 """
 
 import os
@@ -29,7 +29,7 @@ from small_cluster import CONTROL, Cluster, need, payment, pb, play, puts, until
 
 ACCOUNTS = [f"a{number}" for number in range(7)]
 IS_CUT = os.environ.get("FAULT") == "cut"
-IS_SUSPENDED = not IS_CUT and os.environ.get("CONTROL") != "awake"
+IS_SUSPENDED = not IS_CUT and not CONTROL
 GROUPS = {"n3": 7003, "n6": 7006}
 
 
@@ -50,8 +50,7 @@ def found():
 
     restart("n3", "env", f"LD_PRELOAD={library}", f"MACHINE={dials}")
     restart("n6")
-    version = ["--cluster-version", 8] if CONTROL else []
-    cluster.must("init", "--replicas", 5, "--ranges", 1, "--split-at", "y", "--split-at", "z", *version)
+    cluster.must("init", "--replicas", 5, "--ranges", 1, "--split-at", "y", "--split-at", "z")
     cluster.must("settings", "--autopilot", "paused")
     for it, fifth in zip(cluster.must("status")["ranges"], ["n3", "n6", "n7"], strict=False):
         wanted = {"n1", "n2", "n4", "n5", fifth}

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""A cluster of version 8 runs the newest release, goes back to 0.8.0, rewrites its tables there, and is upgraded again.
+"""A cluster runs the newest release, goes back to the last one, rewrites its tables there, and is upgraded again.
 
-The newest release keeps spares in `store/table-ends`, of which 0.8.0 knows nothing. So they go stale. Meanwhile n1 loses its
-manifest, and so gives its new tables numbers that old spares have. On n2 the end of a table goes bad, beside a stale spare.
+The spares in `store/table-ends` are then put back as they were, which is how release 0.8.0 leaves them. So they are stale.
+Meanwhile n1 loses its manifest, and so gives its new tables numbers that old spares have.
+On n2 the end of a table goes bad, beside a stale spare.
 
 What must happen: both releases serve every row, the replicas agree, and in the end each spare is the end of its own table.
 
-TESSERA_OLD names the build of 9552655c, or that of 83d66be6 beside it. CONTROL=1 never goes back.
+TESSERA_OLD names the build of the last release. CONTROL=1 never goes back.
 """
 
 import shutil
@@ -16,8 +17,8 @@ from fleet import CONTROL, NEW, OLD, found, is_whole, must, not_staged, say, tes
 
 if not OLD:
     not_staged("TESSERA_OLD is not set")
-OLD = NEW if CONTROL else OLD.replace("83d66be6", "9552655c")
-nodes, rows = found("abc", "--ranges", 2, "--cluster-version", 8), {}
+OLD = NEW if CONTROL else OLD
+nodes, rows = found("abc", "--ranges", 2, "--cluster-version", 9), {}
 
 
 def files(node, pattern):
@@ -73,7 +74,14 @@ def lose_the_manifest(node):
             path.write_bytes(b"\xff" * path.stat().st_size)
 
 
+def keep_the_spares(node):
+    shutil.copytree(Path(node.folder, "current/store/table-ends"), f"{node.folder}.spares")
+
+
 def mislead(node):
+    if not CONTROL:
+        shutil.rmtree(Path(node.folder, "current/store/table-ends"))
+        shutil.move(f"{node.folder}.spares", Path(node.folder, "current/store/table-ends"))
     say(node.name, "has", len(stale(node)), "stale spares of", len(spares(node)))
     if CONTROL:
         return
@@ -95,7 +103,7 @@ def demand_fresh_spares(node):
 
 
 rewrite("first")
-roll(OLD)
+roll(OLD, keep_the_spares)
 check("after the rollback")
 roll(OLD, lose_the_manifest)
 rewrite("back")

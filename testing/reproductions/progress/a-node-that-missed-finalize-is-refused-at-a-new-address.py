@@ -16,7 +16,7 @@ from small_cluster import CONTROL, Cluster, play, until
 
 def story():
     cluster = Cluster(3, zones="abc")
-    cluster.must("init", "--cluster-version", 7)
+    cluster.must("init", "--cluster-version", 9)
     if not CONTROL:
         cluster.stop("n3")
     cluster.must("upgrade", "finalize", *["--without", "n3"] * (not CONTROL))

@@ -80,7 +80,7 @@ impl Feature {
             Self::Checks => plan.compares = true,
             Self::RemovalSecrets => plan.adds_removal_secrets = true,
             Self::Upgrade => {
-                plan.versions = self.dice(!plan.seed).one_of(&[Versions::Both, Versions::LastTwo])
+                plan.versions = self.dice(!plan.seed).one_of(&[Versions::FromSeven, Versions::LastTwo])
             }
         }
     }

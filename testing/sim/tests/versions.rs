@@ -11,32 +11,32 @@ fn passes(versions: Versions) {
 }
 
 #[test]
-fn seeds_pass_at_version_7() {
-    passes(Versions::Oldest);
-}
-
-#[test]
-fn seeds_pass_at_version_8() {
-    passes(Versions::Eight);
-}
-
-#[test]
 fn seeds_pass_at_version_9() {
     passes(Versions::Previous);
 }
 
 #[test]
 fn seeds_pass_that_finalize_in_the_storm() {
-    passes_and_finalizes(Versions::Both, "turns-at-version-7");
-    passes_and_finalizes(Versions::LastTwo, "turns-at-version-9");
+    passes_and_finalizes(Versions::LastTwo);
 }
 
-fn passes_and_finalizes(versions: Versions, turns_before: &'static str) {
+#[test]
+fn seeds_pass_that_migrate_from_version_7() {
+    passes_and_finalizes(Versions::FromSeven);
+}
+
+#[test]
+fn seeds_pass_that_migrate_from_version_8() {
+    passes_and_finalizes(Versions::FromEight);
+}
+
+fn passes_and_finalizes(versions: Versions) {
     passes(versions);
     let aim = Aim { versions: Some(versions), ..Aim::default() };
     let has_both = |seed| {
         let tally = run(aim.plan(seed, |_| false), Trace::default()).tally;
-        tally.contains_key(&("reply", "finalized")) && tally.contains_key(&("watched", turns_before))
+        tally.contains_key(&("reply", "finalized"))
+            && tally.contains_key(&("watched", "turns-before-finalizing"))
     };
     assert!((0..10).any(has_both));
 }

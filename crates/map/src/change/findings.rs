@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId};
 
 use super::{Draft, Refusal};
-use crate::{ClusterVersion, Edit, Gauge, Health, Labels, Member, Range, Room, Standing, Usage};
+use crate::{Edit, Gauge, Health, Labels, Member, Range, Room, Standing, Usage};
 
 impl Draft {
     pub(super) fn gauge(&mut self, current: GenerationId, gauge: Gauge) -> Result<(), Refusal> {
@@ -60,7 +60,7 @@ impl Draft {
         let member = self.member(node)?;
         let mut room = member.room;
         set(&mut room);
-        if room == member.room || room.capacity.is_some() && self.map.version() < ClusterVersion::V8 {
+        if room == member.room {
             return Err(Refusal::Outdated);
         }
         self.edit(Edit::PutMember(Arc::new(Member { room, ..(*member).clone() })));

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, NodeId};
 
 use super::{Draft, Refusal, Vacancy};
-use crate::{
-    Address, Candidate, ClusterVersion, Edit, Fate, Member, Profile, RejoinRight, Removal, Replacement,
-    Standing,
-};
+use crate::{Address, Candidate, Edit, Fate, Member, Profile, RejoinRight, Removal, Replacement, Standing};
 
 impl Draft {
     pub(super) fn join(&mut self, candidate: &Candidate, vacancy: Vacancy) -> Result<(), Refusal> {
@@ -47,13 +44,12 @@ impl Draft {
         for (former, rejoin_right) in self.rejoinable(&profile.name) {
             let renewed = self.renewed(rejoin_right, Replacement { node: id, incarnation: None });
             let right = if former.profile.peer_address == profile.peer_address {
-                Some(renewed)
+                renewed
             } else {
-                // The two can now run at once, which no release before version 9 allows for.
-                (self.map.version() >= ClusterVersion::V9)
-                    .then_some(RejoinRight { replacement: None, ..renewed })
+                // The two can now run at once.
+                RejoinRight { replacement: None, ..renewed }
             };
-            self.lose(&former, right);
+            self.lose(&former, Some(right));
         }
         self.edit(Edit::PutMember(Arc::new(Member::new(id, candidate.clone(), standing))));
         if self.map.has_removed(&profile.name) {

@@ -22,6 +22,23 @@ macro_rules! features {
 features! {
     /// The outcome row of a committed transaction ends in its version.
     has_outcome_versions since V8;
+    /// A write's verdict leaves its range only when two replicas have found it.
+    has_verified_writes since V8;
+    /// The system range keeps the hash of each earlier map.
+    has_hashes_of_maps since V8;
+
+    /// An answer is counted as it is encoded, and not rounded up.
+    has_exact_sizes since V9;
+    /// A scan is answered as far as two replicas' pages agree.
+    has_compared_pages since V9;
+    /// A read that is not marked as one does not give way to quiet adds.
+    has_insistent_reads since V9;
+    /// The riders of a bundle over several ranges pass one another on a row that does not exist yet.
+    has_tallies_on_absent_rows since V9;
+    /// Replicas that wait for the same ruling compare what they have found.
+    has_checks_before_rulings since V9;
+    /// A learner's copy marks its rows as second-hand.
+    has_marked_learners since V9;
     /// A check is a whole hash, and not its lowest 16 bits.
     has_wide_checks since V9;
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use tessera_map::placement::steer;
-use tessera_map::{Change, ClusterVersion, Gauge, Range, Reason, Usage};
+use tessera_map::{Change, Gauge, Range, Reason, Usage};
 use tessera_model::{Epoch, NodeId, RangeId};
 
 use crate::autopilot::{MEGABYTE, piloted};
@@ -185,10 +185,4 @@ fn a_slow_machine_is_given_cold_ranges_and_not_those_of_a_drain() {
     fleet.cluster.make(Change::Drain(NodeId(4)));
     fleet.cluster.settle();
     assert!(fleet.busy(NodeId(1)) <= fleet.busy(NodeId(7)) * 1.15 && fleet.cluster.load(NodeId(4)) == 0);
-}
-
-#[test]
-fn no_capacity_is_written_at_version_7() {
-    let map = Cluster::found(3, 3, 1, 3).map.beginning_at(ClusterVersion::V7);
-    assert!(map.draft([&Change::Capacity(NodeId(1), NonZeroU32::MIN)]).0.is_none());
 }

@@ -1,7 +1,7 @@
 //! No change but a forced one ends the return of a disk that a range needs.
 
 use fastrand::Rng;
-use tessera_map::{Change, ClusterVersion, Map, Refusal, placement};
+use tessera_map::{Change, Map, Refusal, placement};
 use tessera_model::NodeId;
 
 use crate::cluster::{Cluster, candidate};
@@ -49,27 +49,6 @@ fn a_disk_that_runs_beside_its_successor_makes_a_majority_for_repairs() {
     };
     assert_eq!(leavers(&[DEAD, LOST]), []);
     assert_eq!(leavers(&[DEAD]), [DEAD, DEAD], "the dead disk leaves both ranges first");
-}
-
-#[test]
-fn at_version_7_that_join_waits_while_the_disk_is_needed() {
-    let mut cluster = Cluster::found(3, 3, 1, 3);
-    cluster.map = cluster.map.beginning_at(ClusterVersion::V7);
-    cluster.make(Change::Condemn(LOST));
-    let change = join(&cluster.map, "n3", "elsewhere:1");
-    assert!(matches!(beside_a_dead_disk(&cluster.map, &change), Err(Refusal::Needed(..))));
-}
-
-/// The release of version 8 lets two disks of one node take its name from each other, if both have a right to it.
-#[test]
-fn at_version_8_that_join_waits_too_and_then_ends_the_right() {
-    let mut cluster = Cluster::found(3, 3, 1, 3);
-    cluster.map = cluster.map.beginning_at(ClusterVersion::V8);
-    cluster.make(Change::Condemn(LOST));
-    let change = join(&cluster.map, "n3", "elsewhere:1");
-    assert!(matches!(beside_a_dead_disk(&cluster.map, &change), Err(Refusal::Needed(..))));
-    cluster.make(change);
-    assert_eq!(cluster.map.rejoin_right(LOST), None);
 }
 
 #[test]

@@ -1,16 +1,14 @@
 //! Moves by hand, which balancing would like to undo.
 
-use tessera_map::{Change, ClusterVersion, Gauge, Reason, SettingsChange, Usage};
+use tessera_map::{Change, Gauge, Reason, SettingsChange, Usage};
 use tessera_model::{Epoch, Key, NodeId};
 
 use crate::autopilot::MEGABYTE;
 use crate::cluster::{Cluster, progress};
 
 /// Nodes 1 and 4 share a zone, as do 2 and 5.
-fn found(nodes: u32, version: ClusterVersion) -> Cluster {
-    let mut cluster = Cluster::found(nodes, 3, 24, 3);
-    cluster.map = cluster.map.beginning_at(version);
-    cluster
+fn found(nodes: u32) -> Cluster {
+    Cluster::found(nodes, 3, 24, 3)
 }
 
 fn starts_on(cluster: &Cluster, node: u32) -> Vec<Key> {
@@ -48,23 +46,20 @@ fn assert_kept_off_node_1(cluster: &mut Cluster, keys: &[Key]) {
 
 #[test]
 fn a_move_by_hand_outlasts_a_merge_into_the_left_neighbour() {
-    for version in [ClusterVersion::V8, ClusterVersion::V9] {
-        let mut cluster = found(4, version);
-        let (on_1, map) = (starts_on(&cluster, 1), cluster.map.clone());
-        let lefts =
-            Vec::from_iter(map.held_by(NodeId(4)).filter(|left| on_1.contains(&left.span.end)).take(3));
-        for left in &lefts {
-            move_by_hand(&mut cluster, &left.span.end, 1, 4);
-            cluster.make(Change::Merge(left.id, map.range_of(&left.span.end).id));
-            cluster.make(progress(cluster.map.range(left.id).unwrap()).unwrap());
-        }
-        assert_kept_off_node_1(&mut cluster, &Vec::from_iter(lefts.iter().map(|left| left.span.end.clone())));
+    let mut cluster = found(4);
+    let (on_1, map) = (starts_on(&cluster, 1), cluster.map.clone());
+    let lefts = Vec::from_iter(map.held_by(NodeId(4)).filter(|left| on_1.contains(&left.span.end)).take(3));
+    for left in &lefts {
+        move_by_hand(&mut cluster, &left.span.end, 1, 4);
+        cluster.make(Change::Merge(left.id, map.range_of(&left.span.end).id));
+        cluster.make(progress(cluster.map.range(left.id).unwrap()).unwrap());
     }
+    assert_kept_off_node_1(&mut cluster, &Vec::from_iter(lefts.iter().map(|left| left.span.end.clone())));
 }
 
 #[test]
 fn a_move_by_hand_outlasts_the_move_of_another_replica() {
-    let mut cluster = found(5, ClusterVersion::V9);
+    let mut cluster = found(5);
     let keys = &starts_on(&cluster, 1)[..3];
     for key in keys {
         move_by_hand(&mut cluster, key, 1, 4);
@@ -75,19 +70,13 @@ fn a_move_by_hand_outlasts_the_move_of_another_replica() {
 }
 
 #[test]
-fn moves_to_and_fro_do_not_pile_up_and_version_8_keeps_its_form() {
-    for version in [ClusterVersion::V8, ClusterVersion::V9] {
-        let mut cluster = found(5, version);
-        let key =
-            starts_on(&cluster, 1).into_iter().find(|key| starts_on(&cluster, 2).contains(key)).unwrap();
-        for (from, to) in [(1, 4), (2, 5), (4, 1), (5, 2)].repeat(5) {
-            move_by_hand(&mut cluster, &key, from, to);
-        }
-        let past = &cluster.map.range_of(&key).past_moves;
-        let bytes = postcard::to_stdvec(past).unwrap();
-        match version {
-            ClusterVersion::V8 => assert_eq!(bytes, postcard::to_stdvec(&past.latest()).unwrap()),
-            _ => assert_eq!(bytes[..2], [2, 2]),
-        }
+fn moves_to_and_fro_do_not_pile_up() {
+    let mut cluster = found(5);
+    let key = starts_on(&cluster, 1).into_iter().find(|key| starts_on(&cluster, 2).contains(key)).unwrap();
+    for (from, to) in [(1, 4), (2, 5), (4, 1), (5, 2)].repeat(5) {
+        move_by_hand(&mut cluster, &key, from, to);
     }
+    let past = &cluster.map.range_of(&key).past_moves;
+    let bytes = postcard::to_stdvec(past).unwrap();
+    assert_eq!(bytes[..2], [2, 2]);
 }

@@ -61,6 +61,7 @@ mod tests {
             |file| version_in(&fs::read_to_string(temporary.path().join(file)).unwrap()).unwrap().number();
         let formats = || ["FORMAT", "current/FORMAT"].map(read);
         let note = postcard::from_bytes(&[1; 32]).unwrap();
+        fs::write(temporary.path().join("FORMAT"), format_line(ClusterVersion::V7)).unwrap();
         open().current().unwrap();
         open().set_aside(Some(note), &|_| false).unwrap();
         open().current().unwrap();

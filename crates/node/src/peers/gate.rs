@@ -80,7 +80,7 @@ impl Gate {
     }
 
     pub fn version(&self) -> ClusterVersion {
-        self.known.read().map.as_ref().map_or(ClusterVersion::OLDEST, Map::version)
+        self.known.read().map.as_ref().map_or(ClusterVersion::OLDEST, Map::written_version)
     }
 
     /// Before anything is written to a peer that the node has dialled.

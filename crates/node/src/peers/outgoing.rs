@@ -166,7 +166,7 @@ pub async fn pump<R: Recipient, W: Future<Output = Result<(), Break>>>(
         crate::vmclock::end_if_restored();
         newest.check(shared.gate.version())?;
         is_watched |= writing;
-        if !owed_receipt && is_receipt_due(taken_bytes - frames.unwritten_bytes()..taken_bytes, newest) {
+        if !owed_receipt && is_receipt_due(taken_bytes - frames.unwritten_bytes()..taken_bytes) {
             owed_receipt = true;
             timer.as_mut().reset(shared.beat_after(PATIENCE));
         }

@@ -137,7 +137,7 @@ fn frame(message: &impl Serialize) -> Vec<u8> {
 }
 
 /// That of a node without a map.
-const PROTOCOL: u32 = 8;
+const PROTOCOL: u32 = 10;
 
 fn greeting(version: u32) -> Vec<u8> {
     let newest = u64::from(ClusterVersion::NEWEST.number());
@@ -238,7 +238,7 @@ fn connections_change_threads_under_tls_too() {
 fn change_threads_under_traffic(tls: Option<Tls>) {
     let [hot, others @ ..] =
         [(); 6].map(|()| End::run_by(runtime::Runtime::new().unwrap(), "127.0.0.1:0", tls.clone()));
-    others.iter().for_each(|other| other.peers.set_map(Some(&map_at(ClusterVersion::V8))));
+    others.iter().for_each(|other| other.peers.set_map(Some(&map_at(ClusterVersion::V9))));
     let message =
         |number: usize| number.to_string().repeat(if number.is_multiple_of(97) { 100_000 } else { 1 });
     for round in 0..30 {
@@ -313,23 +313,23 @@ fn map_at(version: ClusterVersion) -> Map {
 }
 
 #[test]
-fn a_build_of_version_7_is_heard_until_version_8_begins() {
-    for place in [[1, 1, 0, 0, 0, 0, 0, 0, 0], [0; 9]] {
+fn a_build_of_version_9_is_heard_until_version_10_begins() {
+    for (protocol, place) in [(10, [9, 1, 0, 0, 0, 0, 0, 0, 0]), (8, [0, 9, 0, 0, 0, 0, 0, 0, 0])] {
         let receiver = End::new();
         let dial = || {
             let (mut stream, mut answer) = (TcpStream::connect(&*receiver.address).unwrap(), [0; 21]);
-            stream.write_all(&[&b"tessera\n"[..], &[8, 0, 0, 0], &place].concat()).unwrap();
+            stream.write_all(&[&b"tessera\n"[..], &[protocol, 0, 0, 0], &place].concat()).unwrap();
             stream.read_exact(&mut answer).unwrap();
             (stream, answer[8])
         };
-        receiver.peers.set_map(Some(&map_at(ClusterVersion::V7)));
+        receiver.peers.set_map(Some(&map_at(ClusterVersion::V9)));
         let (mut early, before) = dial();
         early.write_all(&frame(&"heard")).unwrap();
         receiver.hears("heard");
 
-        receiver.peers.set_map(Some(&map_at(ClusterVersion::V8)));
+        receiver.peers.set_map(Some(&map_at(ClusterVersion::V10)));
         let (late, after) = dial();
-        assert_eq!([before, after], [8, 9]);
+        assert_eq!([before, after], [10, 11]);
         for mut stream in [early, late] {
             _ = stream.write_all(&frame(&"unheard"));
             assert_eq!(stream.read(&mut [0]).unwrap_or(0), 0, "a receipt means that the connection lived on");
@@ -338,12 +338,27 @@ fn a_build_of_version_7_is_heard_until_version_8_begins() {
 }
 
 #[test]
-fn nodes_that_speak_version_8_keep_their_connection_when_it_begins() {
+fn under_a_map_that_is_too_old_to_serve_only_this_release_is_heard() {
+    let (sender, receiver) = (End::new(), End::new());
+    [&sender, &receiver].into_iter().for_each(|end| end.peers.set_map(Some(&map_at(ClusterVersion::V8))));
+    for newest in [8, 9] {
+        let (mut stream, mut answer) = (TcpStream::connect(&*receiver.address).unwrap(), [0; 21]);
+        stream.write_all(&[&b"tessera\n"[..], &[9, 0, 0, 0, newest], &1u64.to_le_bytes()].concat()).unwrap();
+        stream.read_exact(&mut answer).unwrap();
+        _ = stream.write_all(&frame(&"unheard"));
+        assert_eq!(stream.read(&mut [0]).unwrap_or(0), 0, "a receipt means that the connection lived on");
+    }
+    sender.send(&receiver.address, "heard");
+    receiver.hears("heard");
+}
+
+#[test]
+fn nodes_that_speak_version_10_keep_their_connection_when_it_begins() {
     let (sender, receiver) = (End::new(), End::new());
     for end in [&sender, &receiver, &sender] {
         sender.send(&receiver.address, "hello");
         receiver.hears("hello");
-        end.peers.set_map(Some(&map_at(ClusterVersion::V8)));
+        end.peers.set_map(Some(&map_at(ClusterVersion::V10)));
     }
     assert_eq!(sender.peers.shared.meters.get(crate::Meter::ConnectionsOpened), 1);
 }
@@ -471,9 +486,8 @@ async fn receipts_for(greeting: &[u8]) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_build_of_version_7_gets_a_receipt_for_every_frame() {
+async fn few_frames_get_a_receipt() {
     assert_eq!(receipts_for(&greeting(PROTOCOL)).await, 3);
-    assert_eq!(receipts_for(&[&greeting(PROTOCOL)[..12], &[0; 9]].concat()).await, 100);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tessera_archive::{Archive, Location, NoteKind, Options, PERIOD_TICKS, Probe};
-use tessera_map::{ClusterVersion, Destination, Map};
+use tessera_map::{Destination, Map};
 use tessera_model::Timestamp;
 use tessera_protocol::disk::is_outcome_row;
 
@@ -43,11 +43,6 @@ pub enum ShippingError {
     Log(std::io::Error),
     #[error("the node has no change log, or cannot write it")]
     NoLog,
-    #[error(
-        "the clocks have passed a very long time without a write. Later writes are shipped, but the feed waits there, \
-         and the change logs grow, until `tessera upgrade finalize`"
-    )]
-    Deferred,
     #[error("a restore of what was shipped would fail: {0}")]
     Unrestorable(tessera_archive::Error),
 }
@@ -107,7 +102,7 @@ impl ArchiveAccess {
         let archive = self.open(map, to)?;
         SettingsNote::default().check(&archive, map)?;
         archive.confirm(&[tessera_model::Span::data()], at).map_err(ShippingError::Unrestorable)?;
-        if closes && map.version() >= ClusterVersion::V9 {
+        if closes {
             archive.put_note(NoteKind::Closed, at.0, &[])?;
         }
         Ok(())

@@ -5,7 +5,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tessera_archive::{Archive, Debtor, Note, Result};
-use tessera_map::ClusterVersion;
 use tessera_model::{Epoch, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 
@@ -62,7 +61,6 @@ pub(super) fn keep_noted(link: &Link) {
         thread::sleep(WAKE_EVERY);
         let pause = link.destination().tick.max(WAKE_EVERY) * RENEWAL_TICKS;
         if tried_at.is_none_or(|at| at.elapsed() >= pause)
-            && link.map().version() >= ClusterVersion::V9
             && let Some(archive) = link.archive.get()
             && let Some((from, debtor)) = debt(link)
         {

@@ -5,9 +5,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLockReadGuard;
 use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, WriteView};
-use tessera_map::ClusterVersion;
 use tessera_model::{Span, Timestamp};
-use tessera_protocol::backup::{Ending, Order, Region, Regions};
+use tessera_protocol::backup::{Ending, Order, Region};
 use tessera_store::{Changelog, Parked, Shipment};
 
 use super::known::between;
@@ -20,8 +19,6 @@ use crate::Meter;
 pub const RECEIPTS_MAX: usize = 1024;
 /// A range that was resumed leaves a gap in the slices, so no object needs a mark for that.
 pub const NEVER_RESUMED: Timestamp = Timestamp(0);
-/// Below cluster version 9 each period takes an object. A longer time without a write waits for the upgrade.
-const EMPTY_PERIODS_MAX: u32 = 2500;
 /// A look for what a log cannot read may take many heads. The next comes after so many times as long.
 const LOOK_REST_FACTOR: u32 = 10;
 
@@ -31,8 +28,6 @@ struct Shipper<'a> {
     settings: SettingsNote,
     /// Those of the last object.
     spans: Vec<Span>,
-    /// Those that wait for cluster version 9.
-    deferred: Regions,
     next_look_at: Instant,
 }
 
@@ -42,7 +37,6 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
         receipts,
         settings: SettingsNote::default(),
         spans: vec![],
-        deferred: Regions::default(),
         next_look_at: Instant::now(),
     };
     let (mut catch_up, mut rest, mut backlog) = (CatchUp::new(false), Rest::default(), Backlog::default());
@@ -52,7 +46,6 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
             continue;
         };
         let (order, stopwatch) = (Order { bytes: catch_up.bytes(order.bytes), ..order }, Stopwatch::start());
-        let order = shipper.without_deferred(order);
         let done = link.note(Job::Slices, shipper.carry_out(&order));
         let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
         let oldest = regions.iter().map(|region| (region.times.start, region.times.end)).min();
@@ -78,15 +71,6 @@ impl<'a> Shipper<'a> {
         Ok(archive)
     }
 
-    fn without_deferred(&mut self, mut order: Order) -> Order {
-        if self.link.map.lock().version() >= ClusterVersion::V9 {
-            self.deferred = Regions::default();
-        }
-        self.link.note(Job::Deferred, self.deferred.is_empty().then_some(()).ok_or(ShippingError::Deferred));
-        self.deferred.iter().for_each(|region| order.left_to_others.add(&region));
-        order
-    }
-
     /// A node that was away does not know what others have shipped, and then pruned. So the oldest times of a log that cannot be read
     /// may be needless. If they are, this gives all of the log's that are.
     fn find_archived(
@@ -109,20 +93,9 @@ impl<'a> Shipper<'a> {
         let (link, archive) = (self.link, self.open());
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
         // Even without an archive, since this also trims what other holders have shipped.
-        let Some(mut shipment) = read_slices(link, archive.as_ref().ok().copied(), order, period)? else {
+        let Some(shipment) = read_slices(link, archive.as_ref().ok().copied(), order, period)? else {
             return archive.map(|_| (vec![], Ending::Failed));
         };
-        if link.map().version() < ClusterVersion::V9 {
-            let regions = shipment.slices.iter().map(|slice| &slice.region);
-            let long = Vec::from_iter(
-                regions.filter(|it| it.times.start + period * EMPTY_PERIODS_MAX < it.times.end),
-            );
-            if !long.is_empty() {
-                long.into_iter().for_each(|region| self.deferred.add(region));
-                return Ok((vec![], Ending::More));
-            }
-            shipment.end_with_period(period);
-        }
         let is_idle = shipment.is_idle(period);
         let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
         let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_map::{Address, Change, ClusterVersion, Delta, Map, Nodes, Range, Refusal};
+use tessera_map::{Address, Change, Delta, Map, Nodes, Range, Refusal};
 use tessera_model::{
     Answer, Epoch, Guard, Instant, Key, NodeId, Operation, Reply, Request, Span, Test, Ticket, Transaction,
     Value, Verdict,
@@ -45,11 +45,12 @@ fn amendment(map: &Map, delta: Option<&Delta>) -> Transaction {
     let guards = [Test::AtLeast(count), Test::AtMost(count)].map(|test| Guard { key: key.clone(), test });
     let operations = delta.map_or_else(Vec::new, |delta| {
         let encoded = Value::new(postcard::to_stdvec(delta).expect("a delta can be encoded"));
-        let mut operations = vec![Operation::Add(key, 1), Operation::Put(Key::new(DELTA_KEY), encoded)];
-        let keeps_hashes = map.version() >= ClusterVersion::V8;
         let hash = Value::new(map.hash().to_be_bytes());
-        operations.extend(keeps_hashes.then(|| Operation::Put(hash_key(map.epoch()), hash)));
-        operations
+        vec![
+            Operation::Add(key, 1),
+            Operation::Put(Key::new(DELTA_KEY), encoded),
+            Operation::Put(hash_key(map.epoch()), hash),
+        ]
     });
     Transaction { id: None, guards: guards.into(), operations }
 }

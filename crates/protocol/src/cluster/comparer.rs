@@ -12,7 +12,7 @@
 //!
 //! Outcomes are compared in the same way, by a scan of their [listing](Span::listing).
 
-use tessera_map::{ClusterVersion, Electorate, Generation, Nodes, Range};
+use tessera_map::{Electorate, Generation, Nodes, Range};
 use tessera_model::{Instant, Key, NodeId, OperationResult, RangeId, RequestId, Scan, Span, Ticket};
 
 use crate::context::{Context, Reading, Task, Timer};
@@ -254,7 +254,7 @@ impl Comparer {
             epoch: context.map.epoch(),
             route: Route::new([generation.id].into_iter(), context.limits.direct_ranges),
             local: false,
-            read_only: context.map.version() >= ClusterVersion::V8 && !manner.insists,
+            read_only: !manner.insists,
             body,
         };
         let (share, now) = ([(Electorate::of(&range, generation), share)], context.now());

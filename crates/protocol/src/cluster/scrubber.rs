@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessera_map::{ClusterVersion, Map, Range};
+use tessera_map::{Map, Range};
 use tessera_model::{Epoch, Instant, Key, NodeId, RequestId, Span, Timestamp};
 
 pub(crate) use self::dates::Dated;
@@ -32,7 +32,6 @@ use crate::format::disk::ReadId;
 use crate::format::dispute::{Dispute, State};
 use crate::format::envelope::ScanQueue;
 use crate::format::message::{Message, ToRange};
-use crate::format::voice::has_witnesses;
 use crate::replica::Replicas;
 use crate::{Comparison, Finding};
 
@@ -78,7 +77,7 @@ enum Page {
 impl Scrubber {
     /// Once in each gossip period.
     pub fn tend(&mut self, context: &mut Context, replicas: &Replicas) {
-        let Some(today) = today(context).filter(|_| context.map.version() >= ClusterVersion::V8) else {
+        let Some(today) = today(context) else {
             return;
         };
         let (now, pause) = (context.now(), context.timing.comparison_plan_pause());
@@ -234,7 +233,7 @@ impl Scrubber {
         let mut dispute = dispute_over(id, comparison);
         let (event, next_at) = match self.under_way.take().expect("the comparer ends only what was begun") {
             Page::Hot(manner) => {
-                if !is_judged && !manner.insists && has_witnesses(&context.map) {
+                if !is_judged && !manner.insists {
                     let (keys, at) = self.refused.get_or_insert_default();
                     keys.push(comparison.span.clone());
                     *at = context.now() + context.timing.queue_wait();
@@ -271,9 +270,7 @@ impl Scrubber {
             }
             Page::Planned { rest, age, began_at } => {
                 // One key in doubt must not keep the later ones from being compared.
-                if is_judged || has_witnesses(&context.map) {
-                    self.planned.extend(rest.without(&comparison.span));
-                }
+                self.planned.extend(rest.without(&comparison.span));
                 self.credit(context, comparison);
                 let pause = context.timing.page_pause(age, context.now() - began_at);
                 self.page_at = context.now() + context.jitter(pause);

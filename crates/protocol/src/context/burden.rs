@@ -29,7 +29,6 @@ use crate::context::{Context, Timer};
 use crate::format::attempt::{Route, ShareId};
 use crate::format::check::Digest;
 use crate::format::message::{Message, ToProposer};
-use crate::format::voice::verifies_reads;
 
 /// So many peers may have as many results waiting as they can.
 const FULL_BACKLOGS_MAX: usize = 8;
@@ -229,7 +228,7 @@ impl Context {
     fn send_digest_of_last(&mut self, to: NodeId) {
         let last = self.burden.unsent.get(&to).and_then(|unsent| unsent.results.back());
         if let Some(Waiting { message: Message::Evaluated(id, part, results), .. }) = last
-            && verifies_reads(&self.map)
+            && self.map.verifies_all_writes()
         {
             let digest = Message::Proposer(*id, ToProposer::Digest(Box::new(Digest::of(part, results))));
             self.send(to, digest);

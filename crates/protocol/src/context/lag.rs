@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_map::{ClusterVersion, Electorate};
+use tessera_map::Electorate;
 use tessera_model::NodeId;
 
 use super::Context;
@@ -28,8 +28,7 @@ impl Context {
     /// What this turn's packets say of the node's lag.
     pub fn lag_report(&self) -> Option<Message> {
         let lag = self.lag_of(self.me);
-        (!lag.is_zero() && self.map.version() >= ClusterVersion::V8)
-            .then(|| Message::Lag(lag.as_micros().try_into().unwrap_or(u32::MAX)))
+        (!lag.is_zero()).then(|| Message::Lag(lag.as_micros().try_into().unwrap_or(u32::MAX)))
     }
 
     pub fn hear_of_lag(&mut self, from: NodeId, micros: u32) {
@@ -77,7 +76,7 @@ impl Context {
 
     /// Call it after sending the shares. Their ranges may hear from nobody but the coordinator, which so tells them of the slowest.
     pub fn pass_on_lag(&mut self, shares: &[(Electorate, Share)]) {
-        if shares.len() == 1 || self.map.version() < ClusterVersion::V8 {
+        if shares.len() == 1 {
             return;
         }
         let lags = shares.iter().map(|(range, share)| (self.quorum_lag(range), share.id.generation));

@@ -1,6 +1,5 @@
 //! The state of which a node has only one, since it follows one sequence of incarnations or packets, or describes one disk.
 
-use tessera_map::ClusterVersion;
 use tessera_model::{Instant, NodeId, RangeId};
 
 use super::Context;
@@ -56,7 +55,7 @@ impl NodeState {
 impl Context {
     /// Journals that the latest start of this node or a peer is waiting, or with `None` that it is not.
     pub fn note_idleness(&mut self, node: NodeId, waiting: Option<Waiting>) {
-        if self.map.version() >= ClusterVersion::V9 && self.node.idle_starts.set(node, waiting) {
+        if self.node.idle_starts.set(node, waiting) {
             self.write(Fact::Idle(node, waiting.map(Box::new)));
         }
     }

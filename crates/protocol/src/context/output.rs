@@ -92,10 +92,6 @@ pub enum Exit {
     Refused(Refusal),
     #[error("this data folder belongs to {0}; give each node a folder of its own, and keep its name")]
     Foreign(String),
-    #[error(
-        "this data folder belongs to {0}, which can change its addresses only after `tessera upgrade finalize`"
-    )]
-    MovedTooEarly(String),
     #[error("another process runs as this node, at {0}; a data folder and its copy must never both run")]
     RunsElsewhere(Address),
 }

@@ -9,7 +9,6 @@ use tessera_model::{IncarnationId, Instant, NodeId, Now, RangeId};
 use super::Context;
 use crate::context::peers::Liveness;
 use crate::format::envelope::Plight;
-use crate::format::voice::has_witnesses;
 
 impl Context {
     pub fn set_time(&mut self, now: Now) {
@@ -94,9 +93,7 @@ impl Context {
     pub fn is_absent_since(&self, node: NodeId, since: Instant) -> bool {
         let is_known = |peer: &Liveness| peer.is_known_since(since, self.now(), &self.timing);
         self.is_absent(node)
-            && (!has_witnesses(&self.map)
-                || !self.map.is_present(node)
-                || self.node.links.liveness(node).is_none_or(is_known))
+            && (!self.map.is_present(node) || self.node.links.liveness(node).is_none_or(is_known))
     }
 
     /// What the peer had sent by then has either come or is lost, since a later echo has come. Until that it may be

@@ -159,8 +159,6 @@ pub struct Report {
     pub stalled: bool,
     /// It has an empty disk, and waits for a place.
     pub candidate: bool,
-    /// It has new addresses, and is asking whether the cluster's version allows that.
-    pub awaits_upgrade: bool,
     /// The latest disk that it has set aside, of those that can still come back.
     pub shelved: Option<Shelved>,
     /// It would take that disk back now, at an operator's word.

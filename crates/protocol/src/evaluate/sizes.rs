@@ -31,7 +31,7 @@ pub(super) enum Counting {
 
 impl Counting {
     pub fn of(share: &Share, version: ClusterVersion) -> Self {
-        if version < ClusterVersion::V9 {
+        if !version.has_exact_sizes() {
             return Self::RoundedUp;
         }
         let version_bytes = if share.read_only { 0 } else { field_bytes(Version::BYTES) };

@@ -3,7 +3,7 @@
 mod list;
 
 use serde::{Deserialize, Serialize};
-use tessera_map::{ClusterVersion, Map};
+use tessera_map::Map;
 use tessera_model::{Cell, Row, Verdict};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -69,7 +69,7 @@ impl Check {
 
     /// As wide as the share's epoch has it, so that all replicas have the same.
     pub(crate) fn fit(self, map: &Map, share: &Share) -> Self {
-        if map.version_at(share.epoch) >= ClusterVersion::V9 { self } else { self.lowest_bits().into() }
+        if map.version_at(share.epoch).has_wide_checks() { self } else { self.lowest_bits().into() }
     }
 
     fn lowest_bits(self) -> NarrowCheck {

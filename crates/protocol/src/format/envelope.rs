@@ -20,7 +20,7 @@ pub struct Envelope(pub(crate) Contents);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Contents {
     Packet(Box<Packet>),
-    /// A candidate asks for a place, or a member for [a newer map](Vacancy::map_request).
+    /// A candidate asks for a place.
     Apply(Box<Candidate>, Vacancy),
     /// The same, to a member that wrote to the candidate's address or was in its last map. It may be of any cluster, so the
     /// candidate's seeds go with it, and it is answered only by a map that [recognises](Map::recognises) them.

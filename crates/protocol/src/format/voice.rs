@@ -1,21 +1,10 @@
 //! The forms in which a replica gives its word on an attempt.
 
-use tessera_map::{ClusterVersion, Map};
 use tessera_model::GenerationId;
 
 use crate::format::attempt::{Part, ShareId};
 use crate::format::message::{Message, ToProposer, ToShare};
 use crate::format::results::Results;
-
-/// Whether W5 to W10 hold.
-pub(crate) fn has_witnesses(map: &Map) -> bool {
-    map.version() >= ClusterVersion::V9
-}
-
-/// W8: whether the answer to a read needs two witnesses too.
-pub(crate) fn verifies_reads(map: &Map) -> bool {
-    has_witnesses(map) && map.verifies_all_writes()
-}
 
 /// What a replica's word on an attempt is worth (W6).
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 //! A member that misses its peers cannot tell whether they have moved, or it has been given up. So it keeps asking its seeds, and
 //! writes to whoever answers. A newer map then comes by packets, which show a fork.
 
-use tessera_map::{Address, Candidate, Change, ClusterVersion, Profile, Vacancy};
+use tessera_map::{Address, Change, Profile};
 use tessera_model::{ClusterId, IncarnationId, Instant, NodeId};
 
 use crate::context::Context;
@@ -21,8 +21,6 @@ pub(super) struct Addresses {
     client: Address,
     seeds: Vec<Address>,
     rivals: HashMap<NodeId, Rival>,
-    /// A map is large, so it is asked for only once in a gossip period.
-    question_due_at: Instant,
     questions: usize,
 }
 
@@ -49,32 +47,6 @@ impl Addresses {
         &self.peer
     }
 
-    /// A peer of version 7 would answer at the new address even while the member runs at the old one. So no packet comes or
-    /// goes until the node has a later map.
-    pub fn are_premature(&self, context: &Context) -> bool {
-        context.map.version() < ClusterVersion::V8 && self.correction(context).is_some()
-    }
-
-    /// There is no later map to wait for if none can be written without this node.
-    pub fn check(&self, context: &Context) -> Result<(), Exit> {
-        let others_suffice =
-            context.map.system_range().generations().any(|it| it.quorum(|node| node != context.me));
-        if self.are_premature(context) && !others_suffice { Err(moved_too_early(context)) } else { Ok(()) }
-    }
-
-    /// The system range has confirmed that the upgrade is not finalized.
-    pub fn on_refusal(&self, context: &mut Context, token: u64) {
-        if self.are_premature(context) && token == self.candidate(context).token {
-            context.output.exit = Some(moved_too_early(context));
-        }
-    }
-
-    fn candidate(&self, context: &Context) -> Candidate {
-        let me = context.map.member(context.me).expect("a member is in its map");
-        let (peer_address, client_address) = (self.peer.clone(), self.client.clone());
-        Candidate { profile: Profile { peer_address, client_address, ..me.profile.clone() }, token: me.token }
-    }
-
     fn has_moved(&self, context: &Context) -> bool {
         listed(context).peer_address != self.peer
     }
@@ -91,7 +63,7 @@ impl Addresses {
 
     /// The correction may wait for an operator, who must be able to find this node meanwhile.
     pub fn tell_client_address(&self, context: &mut Context, peers: &[NodeId]) {
-        if listed(context).client_address != self.client && context.map.version() >= ClusterVersion::V9 {
+        if listed(context).client_address != self.client {
             peers
                 .iter()
                 .for_each(|&peer| context.send(peer, Message::ServesAt(Box::new(self.client.clone()))));
@@ -102,17 +74,11 @@ impl Addresses {
     pub fn look_for_peers(&mut self, context: &mut Context, peers: &[NodeId]) {
         // A peer that has moved does not write to a lost member first.
         let is_lost = !context.map.is_present(context.me);
-        let is_astray =
-            self.has_moved(context) || self.are_premature(context) || is_lost || misses_most(context, peers);
-        if !is_astray || context.disk_has_stalled() || context.now() < self.question_due_at {
+        let is_astray = self.has_moved(context) || is_lost || misses_most(context, peers);
+        if !is_astray || context.disk_has_stalled() {
             return;
         }
-        let question = if context.map.version() >= ClusterVersion::V8 {
-            Contents::AskAddresses(context.map.cluster(), self.peer.clone())
-        } else {
-            self.question_due_at = context.now() + context.timing.gossip;
-            Contents::Apply(Box::new(self.candidate(context)), Vacancy::map_request(context.map.epoch()))
-        };
+        let question = Contents::AskAddresses(context.map.cluster(), self.peer.clone());
         self.questions += 1;
         let others = context.map.members().filter(|member| member.id != context.me);
         let others = others.filter_map(|member| current(context, member.id)).filter(|it| **it != self.peer);
@@ -143,9 +109,6 @@ impl Addresses {
 impl Addresses {
     /// Whether the packet comes from where its sender may be. Otherwise not even its news of the map is read.
     pub fn admit(&mut self, context: &mut Context, packet: &Packet) -> bool {
-        if self.are_premature(context) {
-            return false;
-        }
         let (from, incarnation) = (packet.from, packet.sender.incarnation);
         let adopted = context.node.links.get(from).and_then(|link| link.session.last_seen);
         if adopted.is_some_and(|(seen, _)| seen.incarnation == incarnation) {
@@ -181,7 +144,7 @@ impl Addresses {
 
     pub fn on_question(&self, context: &mut Context, cluster: ClusterId, asker: Address) {
         let map = &context.map;
-        if cluster == map.cluster() && map.version() >= ClusterVersion::V8 && !context.disk_has_stalled() {
+        if cluster == map.cluster() && !context.disk_has_stalled() {
             let writers = map.system_range().holders();
             let heard = map.members().filter(|member| member.id != context.me && !context.is_down(member.id));
             let others = heard.filter_map(|member| {
@@ -221,11 +184,6 @@ fn misses_most(context: &Context, peers: &[NodeId]) -> bool {
     2 * peers.iter().filter(|&&node| context.is_down(node)).count() > peers.len()
 }
 
-fn moved_too_early(context: &Context) -> Exit {
-    let Profile { name, client_address, .. } = listed(context);
-    Exit::MovedTooEarly(format!("{name} at {client_address}"))
-}
-
 /// The client addresses that peers have told, and that the map lacks.
 pub(super) fn unlisted(context: &Context) -> Vec<Address> {
     let told = context.node.links.iter().filter_map(|(node, link)| {
@@ -247,7 +205,7 @@ fn current(context: &Context, node: NodeId) -> Option<&Address> {
 
 /// Where the member is expected, unless that is this address.
 fn other_address(context: &Context, node: NodeId, address: &Address) -> Option<Address> {
-    let may_move = context.map.version() >= ClusterVersion::V8 && context.map.member(node).is_some();
+    let may_move = context.map.member(node).is_some();
     current(context, node).filter(|other| may_move && *other != address).cloned()
 }
 

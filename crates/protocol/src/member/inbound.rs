@@ -58,8 +58,7 @@ impl Member {
             Contents::RunsElsewhere(incarnation, address, from) => {
                 self.addresses.on_runs_elsewhere(&mut self.context, from, incarnation, address)
             }
-            Contents::Refuse(token, _) => self.addresses.on_refusal(&mut self.context, token),
-            Contents::Packet(_) | Contents::Offer(_) => {}
+            Contents::Packet(_) | Contents::Offer(_) | Contents::Refuse(..) => {}
         }
     }
 

@@ -9,31 +9,30 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use tessera_map::{ClusterVersion, Map, Nodes};
+use tessera_map::{Map, Nodes};
 use tessera_model::{GenerationId, Instant, NodeId, Verdict};
 
 use crate::context::Context;
 use crate::evaluate;
 use crate::format::attempt::{Part, Ruling, Share};
-use crate::format::voice::verifies_reads;
 
 /// Whether the coordinator waits for two parts, of a write or of a read.
 pub(crate) fn is_awaited(map: &Map, share: &Share) -> bool {
-    is_needed_to_answer(map, share) || share.read_only && verifies_reads(map)
+    is_needed_to_answer(map, share) || share.read_only && map.verifies_all_writes()
 }
 
 /// Whether the rule holds for the share's attempt. A read changes nothing, and a withdrawal changes its ruling (Q6).
 pub(crate) fn is_needed(map: &Map, share: &Share) -> bool {
-    share.route.len() > 1 && is_a_write_of_v8(map, share)
+    share.route.len() > 1 && is_a_verified_write(map, share)
 }
 
 /// The same for the answer to the client. Within one range that is the coordinator's affair, and goes by its map.
 pub(crate) fn is_needed_to_answer(map: &Map, share: &Share) -> bool {
-    (share.route.len() > 1 || map.verifies_all_writes()) && is_a_write_of_v8(map, share)
+    (share.route.len() > 1 || map.verifies_all_writes()) && is_a_verified_write(map, share)
 }
 
-fn is_a_write_of_v8(map: &Map, share: &Share) -> bool {
-    !share.read_only && map.version_at(share.epoch) >= ClusterVersion::V8
+fn is_a_verified_write(map: &Map, share: &Share) -> bool {
+    !share.read_only && map.version_at(share.epoch).has_verified_writes()
 }
 
 /// What the replicas of one generation have said of one attempt. `T` is a part, with whatever comes along.

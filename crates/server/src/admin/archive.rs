@@ -4,19 +4,15 @@ use std::time::Duration;
 
 use tessera_api::pb;
 use tessera_archive::{Error, Probe};
-use tessera_map::{ClusterVersion, Destination, Map};
+use tessera_map::{Destination, Map};
 use tessera_model::{NodeId, Timestamp};
 use tessera_node::{ArchiveAccess, ArchiveStatus, FoundWrites, Handle, ShippingError, SpanStatus};
 use tessera_protocol::backup::{Region, Regions};
 use tonic::Status;
 
-pub fn destination(map: &Map, access: &ArchiveAccess, asked: &pb::Archive) -> Result<Destination, Status> {
+pub fn destination(access: &ArchiveAccess, asked: &pb::Archive) -> Result<Destination, Status> {
     let tick = Duration::from_millis(asked.tick_ms.into());
-    if map.version() < ClusterVersion::V8 {
-        return Err(Status::failed_precondition(
-            "an archive needs cluster version 8; see `tessera upgrade status`",
-        ));
-    } else if !Destination::TICKS.contains(&tick) {
+    if !Destination::TICKS.contains(&tick) {
         return Err(Status::invalid_argument(format!("the tick must lie in {:?}", Destination::TICKS)));
     }
     Ok(Destination { url: access.accept(&asked.url).map_err(refusal)?, tick })
@@ -40,7 +36,7 @@ fn refusal(error: ShippingError) -> Status {
 }
 
 pub async fn probe(node: Handle, map: Map, request: pb::ProbeArchiveRequest) -> Result<(), Status> {
-    let to = destination(&map, &node.archiver().access, &request.archive.unwrap_or_default())?;
+    let to = destination(&node.archiver().access, &request.archive.unwrap_or_default())?;
     let probe = Probe { nonce: request.nonce, is_first: request.first, is_trial: request.trial };
     let work = move || node.archiver().probe(&map, &to, probe);
     tessera_access::on_own_thread("ship-probe", work).await?.map_err(refusal)

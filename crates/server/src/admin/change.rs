@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use tessera_api::{Invalid, checked_key, pb};
-use tessera_map::{Change, ClusterVersion, Map, Reason};
+use tessera_map::{Change, Map, Reason};
 use tessera_model::{Epoch, NodeId, RangeId};
 use tessera_node::ArchiveAccess;
 use tonic::Status;
@@ -47,12 +47,9 @@ pub fn resolve(
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
         Asked::Finalize(it) => Change::Finalize { version: it.version, last_node: NodeId(it.last_node) },
         Asked::Disown(node) => Change::Disown(NodeId(node)),
-        Asked::StartBackup(to) => Change::Archive(Some(archive::destination(map, archives, &to)?)),
+        Asked::StartBackup(to) => Change::Archive(Some(archive::destination(archives, &to)?)),
         Asked::StopBackup(_) => Change::Archive(None),
         Asked::Configure(change) => Change::Configure(change.into()),
-        Asked::VerifyAllWrites(_) if map.version() < ClusterVersion::V8 => {
-            return Err(Status::failed_precondition("that setting needs cluster version 8"));
-        }
         Asked::VerifyAllWrites(is_on) => Change::VerifyAllWrites(is_on),
     })
 }
@@ -62,8 +59,6 @@ fn revocation(map: &Map, name: String, admin: Option<&str>, is_revoked: bool) ->
         admin.ok_or_else(|| Status::failed_precondition("a cluster without TLS asks for no certificates"))?;
     if name.is_empty() || name.contains(char::is_control) {
         Err(Invalid::new("name", "must be the name (CN) in a certificate").into())
-    } else if map.version() < ClusterVersion::V8 {
-        Err(Status::failed_precondition("revoking needs cluster version 8; see `tessera upgrade finalize`"))
     } else if !is_revoked && !map.revoked().contains(&name) {
         Err(Status::not_found(format!("{name} is not revoked; `tessera cert revoked` lists those that are")))
     } else {

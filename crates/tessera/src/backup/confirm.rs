@@ -79,13 +79,9 @@ pub async fn confirm(
         let Err(status) = answer else { return Ok(()) };
         match status.code() {
             Code::DataLoss | Code::FailedPrecondition | Code::PermissionDenied => return Err(status),
-            Code::Unimplemented => {}
             _ if failures.len() == 2 => return Err(status),
             _ => failures.push(status),
         }
-    }
-    if failures.is_empty() {
-        note("these nodes' release cannot look for the time in the archive; `tessera backup verify` does");
     }
     failures.pop().map_or(Ok(()), Err)
 }

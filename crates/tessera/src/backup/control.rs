@@ -14,7 +14,7 @@ use tonic::{Code, Status};
 use super::confirm::{self, in_contract, wait_until_confirmed};
 use super::restorable::wait_until_shipped;
 use super::time;
-use crate::cluster::{Cluster, PATIENCE, ask_each};
+use crate::cluster::{Cluster, ask_each};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{note, some_of};
@@ -117,14 +117,6 @@ async fn probe(cluster: &Cluster, archive: &pb::Archive, without: &[String]) -> 
     without.iter().try_for_each(|name| cluster.node(name).map(drop))?;
     let members: Vec<_> =
         cluster.present().filter(|member| !without.contains(&member.profile.name)).collect();
-    // A node of an earlier release knows no trial. It begins the archive if it is first, and needs one otherwise.
-    let addresses = members.iter().map(|member| &member.profile.client_address);
-    let builds =
-        ask_each(addresses, PATIENCE, async |admin| admin.identify(pb::IdentifyRequest::default()).await)
-            .await;
-    let mut members = Vec::from_iter(members.into_iter().zip(builds));
-    members.sort_by_key(|(_, build)| build.as_ref().map_or(u32::MAX, |build| build.newest_version));
-    let members = Vec::from_iter(members.into_iter().map(|(member, _)| member));
     let (writer, readers) =
         members.split_at_checked(1).ok_or_else(|| Exit::Invalid.because("--without leaves no node"))?;
     let nonce = fastrand::u64(..);
@@ -153,9 +145,6 @@ fn failure_of(failed: &[(&Member, Status)]) -> Option<anyhow::Error> {
         Code::PermissionDenied => return Some(Exit::Denied.because(reason)),
         Code::FailedPrecondition | Code::InvalidArgument | Code::ResourceExhausted => {
             (Exit::Refused, format!("{name} cannot use the archive: {reason}"))
-        }
-        Code::Unimplemented => {
-            (Exit::Refused, format!("the release of {name} has no backups; see `tessera upgrade status`"))
         }
         _ => (
             Exit::Unreachable,

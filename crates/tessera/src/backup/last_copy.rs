@@ -32,8 +32,6 @@ enum Risk {
     HasLeftovers,
     /// Some writes were found nowhere else.
     Unaccounted,
-    /// All other members run a release that cannot tell.
-    Unknown,
 }
 
 impl Risk {
@@ -49,33 +47,26 @@ enum Logs {
     OfHolders,
 }
 
-/// A node of release 0.8.0 leaves that out, which reads as if it had shipped all. So it counts as silent.
-pub fn tells_of_its_log(report: &pb::ReportResponse) -> bool {
-    report.archive.as_ref().is_none_or(|archive| archive.tells_of_its_log)
-}
-
 /// Gives the nodes a few ticks to ship. One that `is_drained` must ship all that it has.
 async fn assess(cluster: &Cluster, leavers: &[NodeId], is_drained: bool) -> Result<Risk> {
     let Some(archive) = cluster.map.archive().filter(|_| !leavers.is_empty()) else {
         return Ok(Risk::None);
     };
-    let (deadline, mut now) = (Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5), None);
+    let deadline = Instant::now() + archive.destination.tick * 3 + Duration::from_secs(5);
     loop {
         let reports = cluster.reports(|node| leavers.contains(&node)).await;
         let report = reports.into_values().find(|report| !report.candidate);
         let logs = if report.is_some() { Logs::OfHolders } else { Logs::OfAll };
         let is_late = Instant::now() >= deadline;
-        let risk =
-            match report.filter(|report| is_drained && tells_of_its_log(report)).map(|report| report.archive)
-            {
-                Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
-                // One that has missed its drain cannot tell.
-                Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
-                // It is starting, and will tell soon.
-                Some(None) if !is_late => Risk::Unaccounted,
-                _ => risk_without(cluster, leavers, logs, &mut now).await?,
-            };
-        if matches!(risk, Risk::None | Risk::Covered | Risk::Unknown) || is_late {
+        let risk = match report.filter(|_| is_drained).map(|report| report.archive) {
+            Some(Some(archive)) if archive.has_leftovers => Risk::HasLeftovers,
+            // One that has missed its drain cannot tell.
+            Some(Some(archive)) if archive.spans.is_empty() => Risk::None,
+            // It is starting, and will tell soon.
+            Some(None) if !is_late => Risk::Unaccounted,
+            _ => risk_without(cluster, leavers, logs, None).await?,
+        };
+        if matches!(risk, Risk::None | Risk::Covered) || is_late {
             return Ok(risk);
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
@@ -88,15 +79,15 @@ async fn assess_drained(cluster: &Cluster, name: &str) -> Result<Risk> {
 
 /// Whether the archive and the other nodes' logs lack writes that these nodes may have by that time.
 pub async fn may_have_last_copy(cluster: &Cluster, nodes: &[NodeId], now: Timestamp) -> Result<bool> {
-    Ok(!nodes.is_empty() && risk_without(cluster, nodes, Logs::OfAll, &mut Some(now)).await? != Risk::Covered)
+    Ok(!nodes.is_empty() && risk_without(cluster, nodes, Logs::OfAll, Some(now)).await? != Risk::Covered)
 }
 
-/// A node of release 0.8.0 cannot tell what its log has. So beside one, all writes up to `now` must be found without it.
+/// Writes from `now` on do not count.
 async fn risk_without(
     cluster: &Cluster,
     leavers: &[NodeId],
     logs: Logs,
-    now: &mut Option<Timestamp>,
+    now: Option<Timestamp>,
 ) -> Result<Risk> {
     let others = cluster.present().filter(|member| !leavers.contains(&member.id));
     let mut others = Vec::from_iter(others);
@@ -105,14 +96,13 @@ async fn risk_without(
     let request = |reads_archive| pb::FindWritesRequest { debtors: debtors.clone(), reads_archive };
     let addresses = others.iter().map(|member| &member.profile.client_address);
     let answers = ask_each(addresses, PATIENCE, async |admin| admin.find_writes(request(false)).await).await;
-    let (mut all, mut readers, mut old_nodes) = (vec![], vec![], 0);
+    let (mut all, mut readers) = (vec![], vec![]);
     for (member, answer) in others.iter().zip(answers) {
         match answer {
             Ok(found) => {
                 all.push((member.id, found));
                 readers.push(&member.profile.client_address);
             }
-            Err(status) if status.code() == Code::Unimplemented => old_nodes += 1,
             Err(status) if status.code() == Code::PermissionDenied => {
                 return Err(Exit::Denied.because(status.message()));
             }
@@ -123,16 +113,6 @@ async fn risk_without(
         drop_those_cut_off(&mut all, &cluster.map).await;
     }
     let mut kept = kept_by(&all, logs, &cluster.map);
-    if old_nodes > 0 {
-        let Some(address) = readers.first() else {
-            // One that does not answer may be of a later release.
-            return Ok(if old_nodes == others.len() { Risk::Unknown } else { Risk::Unaccounted });
-        };
-        if now.is_none() {
-            let cut = ask(address, PATIENCE, async |admin| admin.cut_now(pb::CutNowRequest {}).await).await;
-            *now = cut.ok().map(|cut| Timestamp(cut.at));
-        }
-    }
     now.inspect(|&now| kept.add(&Region { span: Span::data(), times: now..Timestamp::MAX }));
     let is_safe = |found: &pb::FindWritesResponse| regions_of(&found.lacking).without(&kept).is_empty();
     if all.iter().any(|(_, found)| is_safe(found)) {
@@ -198,7 +178,7 @@ pub async fn check_removal(cluster: &Cluster, name: &str, force: bool) -> Result
             "has unshipped writes, and may have their last copy; try again once it can write to the archive"
         }
         Risk::Unaccounted if !force => {
-            "is silent, cut off or of an older release, and may have the last copy of unshipped writes; let it run until it has shipped them"
+            "is silent or cut off, and may have the last copy of unshipped writes; let it run until it has shipped them"
         }
         risk => {
             warn(cluster, name, risk).await;
@@ -224,11 +204,6 @@ pub async fn check_disowning(cluster: &Cluster, node: NodeId) -> Result<Keepers>
 pub async fn check_loss(cluster: &Cluster, nodes: &[NodeId]) -> Result<Keepers> {
     let risk = assess(cluster, nodes, false).await?;
     let names = some_of(nodes.iter().map(|&node| name_of(&cluster.map, node)));
-    if risk == Risk::Unknown {
-        note(format_args!(
-            "warning: the other nodes run an older release, and cannot tell whether the disk of {names} has unshipped writes"
-        ));
-    }
     if risk != Risk::Unaccounted {
         return Ok(risk.keepers(cluster, nodes));
     }
@@ -238,23 +213,20 @@ pub async fn check_loss(cluster: &Cluster, nodes: &[NodeId]) -> Result<Keepers> 
 }
 
 pub async fn warn_of_unshipped_writes(cluster: &Cluster, name: &str) {
-    warn(cluster, name, assess_drained(cluster, name).await.unwrap_or(Risk::Unknown)).await
+    warn(cluster, name, assess_drained(cluster, name).await.unwrap_or(Risk::Unaccounted)).await
 }
 
-/// A node of an older build tells only whether its last try has failed.
 async fn warn(cluster: &Cluster, name: &str, risk: Risk) {
     let Some(member) = cluster.map.member_named(name).filter(|_| cluster.map.archive().is_some()) else {
         return;
     };
-    let reports = cluster.reports(|node| node == member.id).await;
-    if let Risk::Unaccounted | Risk::Unknown = risk {
-        let why =
-            if reports.values().all(tells_of_its_log) { "does not answer" } else { "runs an older release" };
+    if risk == Risk::Unaccounted {
         return note(format_args!(
-            "warning: {name} {why}, and may have unshipped writes; keep its data folder until \
+            "warning: {name} does not answer, and may have unshipped writes; keep its data folder until \
              `tessera backup verify` finds no gap"
         ));
     }
+    let reports = cluster.reports(|node| node == member.id).await;
     let leftovers = (risk == Risk::HasLeftovers).then(|| format!("{name} has unshipped writes"));
     if let Some(words) =
         ArchiveHealth::of(&cluster.map, reports.values()).as_ref().and_then(failures).or(leftovers)

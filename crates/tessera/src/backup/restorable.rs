@@ -14,7 +14,7 @@ use tessera_model::{Epoch, NodeId, RangeId, Timestamp};
 use tonic::Code;
 
 use super::health::failures;
-use super::last_copy::{may_have_last_copy, tells_of_its_log};
+use super::last_copy::may_have_last_copy;
 use crate::cluster::{Cluster, PATIENCE, ask};
 use crate::exit::Exit;
 use crate::output::{note, some_of};
@@ -82,16 +82,12 @@ pub async fn wait_until_shipped(cluster: &mut Cluster) -> Result<Timestamp> {
     // A holder that does not serve neither ships nor learns what others have, so it counts as silent.
     let is_behind = |report: &pb::ReportResponse| {
         let archive = report.archive.as_ref().filter(|archive| report.serving || archive.has_leftovers)?;
-        tells_of_its_log(report).then(|| (1..at.0).contains(&archive.unshipped_from))
+        Some((1..at.0).contains(&archive.unshipped_from))
     };
     let (mut left, mut shown_at) =
         (Vec::from_iter(cluster.present().map(|member| member.id)), Instant::now());
     loop {
         let reports = cluster.reports(|node| left.contains(&node)).await;
-        // Only a node of a later release can look for the writes of one that tells nothing.
-        if reports.values().filter(|report| !tells_of_its_log(report)).count() == cluster.present().count() {
-            return Ok(at);
-        }
         let word_of = |node: &NodeId| reports.get(node).and_then(is_behind);
         left.retain(|node| word_of(node) != Some(false));
         if left.iter().all(|node| word_of(node).is_none()) && !may_have_last_copy(cluster, &left, at).await? {

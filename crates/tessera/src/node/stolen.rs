@@ -14,7 +14,6 @@ use tessera_api::{name_of, pb};
 use tessera_map::Map;
 use tessera_model::NodeId;
 use tokio::time::sleep;
-use tonic::Code;
 
 use super::{ASKING_PAUSE, revoke};
 use crate::alarms::needing;
@@ -112,9 +111,6 @@ async fn ask_to_confirm(map: &Map) -> Result<(Members, Members)> {
                 // A forged map can have any epoch, but not this hash, which depends on the removal's secret.
                 Ok(answer) if (answer.member, answer.map_hash) == (node.0, Some(map.hash())) => {
                     aware.extend(unaware.take(&node))
-                }
-                Err(status) if status.code() == Code::Unimplemented => {
-                    bail!("{} runs a release that cannot confirm a removal; upgrade it", name_of(map, node))
                 }
                 Ok(_) | Err(_) => {}
             }

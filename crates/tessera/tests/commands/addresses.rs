@@ -94,13 +94,6 @@ fn a_copy_that_starts_at_another_address_beside_its_node_ends() {
 }
 
 #[test]
-fn no_node_moves_before_an_upgrade_is_finalized() {
-    let (dev, port) = (Dev::start("--nodes 3 --ranges 1 --tls --cluster-version 7"), free_ports());
-    crate::folders::kill(&dev, "n2");
-    start_at(&dev, "n2", &dev.text("n2", "data_dir"), port, port + 1).wait().fails(65, "upgrade finalize");
-}
-
-#[test]
 fn a_node_that_reboots_to_a_new_address_beside_a_dead_one_can_be_trusted_there() {
     let (dev, port) = (Dev::start("--nodes 3 --ranges 1 --tls"), free_ports());
     dev.run("put key 1").succeeds();

@@ -61,15 +61,3 @@ async fn an_answer_of_4_mib_is_given_and_one_with_a_byte_more_is_not() {
         assert_eq!(with_last_value(fitting + 1).await.0, Verdict::OperationFailed);
     }
 }
-
-#[tokio::test]
-async fn answers_are_counted_as_older_releases_count_them_until_the_upgrade_is_finalized() {
-    let dev = Dev::start("--nodes 3 --ranges 1 --cluster-version 8");
-    for key in KEYS {
-        run(&dev, vec![put(key, VALUE_BYTES_MAX - 2000)]).await;
-    }
-    let gets = KEYS.map(|key| Kind::Get(pb::Get { key: key.into() }));
-    assert_eq!(run(&dev, gets.to_vec()).await.0, Verdict::OperationFailed);
-    dev.run("upgrade finalize").succeeds();
-    assert_eq!(run(&dev, gets.to_vec()).await.0, Verdict::Committed);
-}

@@ -105,6 +105,8 @@ fn open_whole_and_finalize(sample: &str, version: u64) {
         (&facts["map_hash"], Some(version))
     );
     assert!(status["moves"][0].is_object());
+    let format = fs::read_to_string(format!("{}/n1/FORMAT", cluster.path)).unwrap();
+    assert_eq!(format, "tessera data folder, format 9\n");
     nodes.extend((2..=5).map(|number| cluster.start(number)));
 
     let check = || {
@@ -120,6 +122,7 @@ fn open_whole_and_finalize(sample: &str, version: u64) {
     };
     let rows = check();
     assert!(rows > 4000, "{rows}");
+    assert_eq!(cluster.json("status")["cluster_version"], 9);
 
     cluster.run("upgrade finalize").succeeds();
     cluster.run("bench transfer --any-cluster --accounts 100 --rate 100 --seconds 1").succeeds();

@@ -136,9 +136,8 @@ fn a_revoked_key_of_a_node_that_is_no_member_cannot_join() {
 }
 
 #[test]
-fn it_needs_tls_and_version_8() {
+fn it_needs_tls() {
     Dev::start("--nodes 3").run("cert revoke wallet").fails(4, "without TLS");
-    Dev::start("--nodes 3 --tls --cluster-version 7").run("cert revoke wallet").fails(4, "upgrade finalize");
 }
 
 #[tokio::test(flavor = "multi_thread")]

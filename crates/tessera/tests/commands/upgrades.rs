@@ -16,8 +16,8 @@ fn formats(dev: &Dev, name: &str) -> [u32; 2] {
 
 #[test]
 fn a_new_cluster_begins_at_the_newest_version() {
-    assert!(tessera("--version").succeeds().ends_with("(cluster versions 7 to 10)"));
-    tessera("dev --cluster-version 6").fails(2, "speaks cluster versions 7 to 10");
+    assert!(tessera("--version").succeeds().ends_with("(cluster versions 9 to 10)"));
+    tessera("dev --cluster-version 8").fails(2, "speaks cluster versions 9 to 10");
     let dev = Dev::start("--nodes 3");
     let status = dev.json("upgrade status");
     assert_eq!((&status["version"], &status["can_finalize"]), (&json!(10), &json!(false)));
@@ -27,14 +27,12 @@ fn a_new_cluster_begins_at_the_newest_version() {
 
 #[test]
 fn a_cluster_is_finalized_under_load() {
-    finalize_under_load(7);
-    finalize_under_load(8);
     finalize_under_load(9);
 }
 
 #[test]
-fn finalizing_keeps_the_settings_of_version_8() {
-    let dev = Dev::start("--nodes 3 --cluster-version 8");
+fn finalizing_keeps_the_settings() {
+    let dev = Dev::start("--nodes 3 --cluster-version 9");
     let mut settings = dev.json("settings --verify-all-writes false");
     assert_eq!(dev.json("upgrade finalize")["version"], 10);
     let after = dev.json("settings");
@@ -63,7 +61,7 @@ fn finalize_under_load(from: u32) {
 
 #[test]
 fn a_node_that_is_down_must_be_named_and_follows_when_it_is_back() {
-    let mut dev = Dev::start("--nodes 3 --cluster-version 7");
+    let mut dev = Dev::start("--nodes 3 --cluster-version 9");
     kill(&dev, "n3");
     assert_eq!(dev.json("upgrade status")["can_finalize"], false);
     dev.refuses("upgrade finalize", 4, "do not answer: n3");
@@ -71,7 +69,7 @@ fn a_node_that_is_down_must_be_named_and_follows_when_it_is_back() {
     dev.refuses("upgrade finalize --without n3,n9", 4, "there is no node n9");
     dev.run("upgrade finalize --without n3").succeeds();
     dev.run("put a 1").succeeds();
-    assert_eq!(formats(&dev, "n3"), [7, 7]);
+    assert_eq!(formats(&dev, "n3"), [9, 9]);
 
     dev.revive("n3");
     await_status(&dev, "3 of 3 nodes serving");

@@ -1,6 +1,6 @@
 //! Machines that start at new addresses.
 
-use tessera_map::{Address, ClusterVersion};
+use tessera_map::Address;
 
 use super::{Happening, World};
 use crate::breach::Checked;
@@ -11,10 +11,7 @@ impl World {
     pub fn consider_renumbering(&mut self, id: MachineId) {
         let is_member = self.machines[id].node.is_some();
         let are_all_placed = self.running().all(|(_, process)| process.map.is_some());
-        let is_finalized =
-            self.monitor.newest.as_ref().is_some_and(|map| map.version() >= ClusterVersion::V9);
         if self.plan.renumbers
-            && is_finalized
             && self.is_stormy()
             && is_member
             && are_all_placed

@@ -26,15 +26,13 @@ impl World {
         }
     }
 
-    /// A node that has no map may be among nodes of version 7 too.
+    /// A node that has no map may be among nodes of the oldest version.
     pub fn watch_formats(&mut self, id: MachineId, output: &Output) -> Checked {
-        let version = self.process(id).node.map().map_or(ClusterVersion::OLDEST, Map::version);
-        match version {
-            ClusterVersion::V7 => self.count("watched", "turns-at-version-7", 1),
-            ClusterVersion::V8 => self.count("watched", "turns-at-version-8", 1),
-            ClusterVersion::V9 => self.count("watched", "turns-at-version-9", 1),
-            ClusterVersion::V10 => return Ok(()),
+        let version = self.process(id).node.map().map_or(ClusterVersion::OLDEST, Map::written_version);
+        if version == ClusterVersion::NEWEST {
+            return Ok(());
         }
+        self.count("watched", "turns-before-finalizing", 1);
         for (_, envelope) in &output.envelopes {
             check(id, version, envelope)?;
             envelope.messages().try_for_each(|message| check(id, version, &message))?;
@@ -59,9 +57,7 @@ impl World {
         output.bulk.iter().try_for_each(|work| match work {
             BulkWork::StageTail(_, tail) => check(id, version, tail),
             BulkWork::Spill(_, block) => check(id, version, block),
-            BulkWork::Checkpoint { .. } if version < ClusterVersion::V9 => {
-                Err(Breach::new("too new: CopyNote", format!("{id} at {version:?}")))
-            }
+            BulkWork::Checkpoint { note, .. } => check(id, version, note),
             _ => Ok(()),
         })
     }

@@ -220,13 +220,12 @@ fn a_folder_that_was_left_at_the_old_address_loses_nothing() {
     cluster.finish();
 }
 
-/// Its own map is still at version 7, under which it may send no packet from a new address.
 #[test]
 fn a_node_that_has_missed_the_finalizing_returns_at_a_new_address() {
-    let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = Script::with(Plan { versions: Versions::Previous, ..plan(&[&[1, 2, 3]]) });
     cluster.renumber(2);
-    cluster.propose(OPERATOR, Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
-    cluster.run_until(|cluster| cluster.map().version().number() == 8);
+    cluster.propose(OPERATOR, Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });
+    cluster.run_until(|cluster| cluster.map().version().number() == 10);
     cluster.start(2);
     assert!(serves(&mut cluster, 2));
 }
@@ -339,13 +338,13 @@ fn a_node_that_has_moved_as_have_all_its_seeds_serves_once_its_join_is_corrected
     cluster.finish();
 }
 
-/// Nobody writes to it, and its own map shows nothing amiss. That map may be too old for it to ask for addresses.
+/// Nobody writes to it, and its own map shows nothing amiss.
 #[test]
 fn a_node_that_was_disowned_while_all_its_peers_moved_asks_its_seeds() {
-    for versions in [Versions::Newest, Versions::Oldest] {
+    for versions in LAST_TWO {
         let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]) });
         cluster.kill(2);
-        cluster.propose(OPERATOR, Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
+        cluster.propose(OPERATOR, Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });
         cluster.propose(OPERATOR, Change::Disown(NodeId(2)));
         cluster.run_for(ms(5000));
         move_all_but(&mut cluster, 2);
@@ -431,12 +430,12 @@ fn a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_agai
 
 #[test]
 fn a_seed_that_has_missed_the_finalizing_too_does_not_end_a_node_at_a_new_address() {
-    let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = Script::with(Plan { versions: Versions::Previous, ..plan(&[&[1, 2, 3]]) });
     cluster.renumber(2);
     cluster.set_seed(2, 4);
     let cut = cluster.isolate(&[2, 4]);
-    cluster.propose(OPERATOR, Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
-    cluster.run_until(|cluster| cluster.map().version().number() == 8);
+    cluster.propose(OPERATOR, Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });
+    cluster.run_until(|cluster| cluster.map().version().number() == 10);
     cluster.start(2);
     assert!(!serves(&mut cluster, 2));
     cluster.lift(cut);

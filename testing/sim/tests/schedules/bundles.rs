@@ -7,7 +7,7 @@ use tessera_model::{
     Verdict,
 };
 use tessera_protocol::report::Event;
-use tessera_sim::{Fault, Trace, Versions};
+use tessera_sim::{Fault, Trace};
 
 use super::tallies::{add, decision, leave_in_doubt, opened, stored, verdict};
 use super::*;
@@ -455,14 +455,5 @@ fn all_riders_are_unknown_to_a_coordinator_that_is_cut_off_and_each_has_its_outc
         }
     });
     assert_eq!((verdicts, counts(&cluster)), ([DONE, DECLINED, DONE], [1, 3, 0]));
-    cluster.finish();
-}
-
-/// `B-at-version-7`.
-#[test]
-fn nothing_is_bundled_at_version_7() {
-    let mut cluster = opened(Plan { versions: Versions::Oldest, ..plan(&[&[1, 2, 3]]) });
-    let calls = [(); 2].map(|()| add_exactly(&mut cluster, 1, "k0"));
-    assert_eq!((calls.map(|call| verdict(&mut cluster, call)), counts(&cluster)), ([DONE; 2], [0; 3]));
     cluster.finish();
 }

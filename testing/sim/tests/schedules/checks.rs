@@ -336,8 +336,8 @@ fn a_straggler_does_not_replay_a_wrong_effect_that_is_unfinished() {
 /// Node 2 gets the payee's part only after node 1 has put its wrong effect into a block.
 #[test]
 fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
-    // From version 9 on the block leaves the payment out, so 3 evaluates it on its own row. The wrong effect would leave 89.
-    for (versions, balance) in LAST_TWO.into_iter().zip(["10", "9"]) {
+    // The block leaves the payment out, so 3 evaluates it on its own row. The wrong effect would leave 89.
+    for versions in LAST_TWO {
         let mut cluster = bank_with(Plan { versions, ..unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.plant(1, PAYER, Some("90"));
         cluster.kill(3);
@@ -355,7 +355,7 @@ fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
         cluster.cut(&[3], &[2]);
         cluster.start(3);
         cluster.run_for(FORGETTING * 2);
-        assert_eq!(cluster.stored_value(3, PAYER).unwrap(), balance);
+        assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "9");
     }
 }
 

@@ -210,15 +210,6 @@ fn a_clean_restart_among_three_goes_on_with_either_fellow_and_its_snapshot_loses
 }
 
 #[test]
-fn a_clean_stop_at_version_7_leaves_no_token() {
-    let mut cluster = Script::with(Plan { versions: Versions::Oldest, ..unattended_plan(&[&[1, 2, 3]]) });
-    cluster.crash(1);
-    reboot(&mut cluster, 2);
-    assert!(!serves(&mut cluster, 2));
-    cluster.finish();
-}
-
-#[test]
 fn a_clean_stop_leaves_no_token_while_the_system_range_is_known_to_be_down() {
     let mut cluster = Script::with(Plan::unattended(6, &[&[1, 2, 6]]));
     [1, 3, 4].into_iter().for_each(|machine| cluster.kill(machine));
@@ -515,7 +506,7 @@ fn beside_starts_that_never_voted(versions: Versions, starts: usize) -> Script {
     cluster
 }
 
-/// Version 8 sets the snapshot aside when 1 returns, and version 9 passes over the starts that 1 has met.
+/// The snapshot passes over the starts that 1 has met.
 fn versions_and_starts() -> impl Iterator<Item = (Versions, usize)> {
     LAST_TWO.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)])
 }
@@ -540,7 +531,7 @@ fn the_disk_that_used_the_token_commits_within_a_second_of_being_ready() {
         assert_eq!(written.matches(',').count(), 2);
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Eight);
+        assert_eq!(cluster.count(Event::RollbackFound), 0);
         assert_eq!(cluster.count(Event::RangeHalted), 0);
         assert_eq!(cluster.read(1, "k0"), written);
         cluster.finish();
@@ -573,7 +564,7 @@ fn a_start_that_lost_the_token_halts_nothing_when_its_witness_returns() {
         assert!(serves(&mut cluster, 2));
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Eight);
+        assert_eq!(cluster.count(Event::RollbackFound), 0);
         assert_eq!(cluster.count(Event::RangeHalted), 0);
         cluster.commit(1, &["k0"]);
         assert_eq!(cluster.read(1, "k0"), "1,2,3,");
@@ -588,7 +579,7 @@ fn a_write_outlasts_the_disk_that_used_the_token_while_its_other_voter_is_down()
         cluster.kill(3);
         cluster.lift_all();
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.count(Event::RollbackFound) > 0, versions == Versions::Eight);
+        assert_eq!(cluster.count(Event::RollbackFound), 0);
         let read = cluster.get(1, &["k0"]);
         assert!(cluster.await_reply(read).is_err());
         cluster.start(3);

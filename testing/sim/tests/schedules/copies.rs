@@ -396,15 +396,19 @@ fn a_repair_ends_although_its_link_cannot_carry_the_writes_twice() {
     repair_over_a_link(330_000, "k0.z");
 }
 
-/// Outcomes of version 7 do not say when they were written, so no chunk can leave them out.
+/// The outcomes of declined requests do not say when they were written, so no chunk can leave them out.
 #[test]
 fn a_drain_ends_although_outcomes_without_versions_outgrow_the_rate_limit() {
-    let mut cluster = loaded(|plan| (plan.timing.learner, plan.versions) = (ms(500), Versions::Oldest));
+    let mut cluster = loaded(|plan| plan.timing.learner = ms(500));
     cluster.propose(1, Change::Drain(NodeId(3)));
     for row in 0..6000 {
         let id = Some(RequestId { home: Key::new("k0".repeat(2000)), uuid: cluster.fresh_uuid() });
         let operations = vec![Operation::Append(Key::new(format!("k0.z{row:04}")), Value::new(","))];
-        cluster.submit(1, Request::Transact(Transaction { id, guards: vec![], operations }));
+        let guards = vec![tessera_model::Guard {
+            key: Key::new("k0.absent"),
+            test: tessera_model::Test::Exists(true),
+        }];
+        cluster.submit(1, Request::Transact(Transaction { id, guards, operations }));
         cluster.run_for(ms(25));
         if has_moved(&cluster) {
             return assert!(cluster.count(Event::CopyAbandoned) > 0);

@@ -15,22 +15,6 @@ fn is_joint(cluster: &Script) -> bool {
     cluster.map().range(RangeId(1)).unwrap().step() == Some(Step::Joint)
 }
 
-/// At version 7 one part is enough for an answer, so only 1 need know that X committed.
-#[test]
-fn h1_at_version_7_a_generation_stays_open_though_only_one_replica_knows_of_a_commit() {
-    let versions = tessera_sim::Versions::Oldest;
-    let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-    let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
-    cluster.commit(1, &["k0", "k1"]);
-    cluster.begin_move(OPERATOR, 2, 4, 7);
-    cluster.run_for(FORGETTING);
-    cluster.crash(1);
-    cluster.lift(ignorance);
-    cluster.run_until(|cluster| cluster.node(2).stuck(1).is_empty());
-    assert_eq!(cluster.read(2, "k0"), "1,");
-    cluster.finish();
-}
-
 /// Only 1 and 2 know that X committed. If X's other range retired the generation, 3, 4 and 5 would hear
 /// that X is gone, and take it for invalid.
 #[test]

@@ -106,7 +106,7 @@ fn a_notice_stays_behind_a_message_that_its_lane_has_left_for_after_the_join() {
 /// `L-offsets`, `L-spill-in-lane`. The blocks are made from the ring, where each lane's facts lie behind the earlier lanes'.
 #[test]
 fn a_straggler_gets_the_effects_that_each_lane_has_journaled() {
-    for versions in [Versions::Oldest, Versions::Newest] {
+    for versions in LAST_TWO {
         let mut cluster = Script::with(Plan { versions, ..three_lanes() });
         let away = cluster.isolate(&[3]);
         (0..5).for_each(|_| commit_abreast(&mut cluster, 4));
@@ -274,19 +274,5 @@ fn a_branch_goes_by_the_round_that_its_node_has_measured_since_the_first_fork() 
     commit_abreast(&mut cluster, 4);
     assert!(cluster.count(Event::Delegated) > delegated);
     assert_eq!(cluster.count(Event::DelegatesBypassed), bypassed);
-    cluster.finish();
-}
-
-/// `L-remote-read`. Version 8 verifies writes, but not reads.
-#[test]
-fn a_read_in_a_forked_turn_has_no_results_sent_under_version_8() {
-    let mut cluster = Script::with(Plan { versions: Versions::Eight, ..three_lanes() });
-    commit_abreast(&mut cluster, 1);
-    cluster.run_for(FORGETTING);
-    let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));
-    let read = cluster.get(1, &LISTS);
-    assert!(cluster.await_reply(read).is_ok());
-    cluster.run_for(ms(100));
-    assert_eq!(results.get(), 0);
     cluster.finish();
 }

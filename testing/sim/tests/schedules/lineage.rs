@@ -115,24 +115,14 @@ fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
     assert_finds_the_fork(&mut ahead);
 }
 
-/// A stated limit: the system range has no hashes of that version.
-#[test]
-#[should_panic(expected = "the fork goes unnoticed")]
-fn a_fork_of_version_7_is_found_after_more_epochs_than_are_remembered() {
-    let mut ahead = forgetful(Versions::Oldest);
-    forget_the_first_epochs(&mut ahead, &[2]);
-    ahead.crash(5);
-    assert_finds_the_fork(&mut ahead);
-}
-
 #[test]
 fn a_node_that_has_been_away_since_long_before_an_upgrade_returns() {
-    let mut cluster = forgetful(Versions::Oldest);
+    let mut cluster = forgetful(Versions::Previous);
     cluster.commit(1, &["k0"]);
     cluster.kill(3);
-    cluster.propose(OPERATOR, tessera_map::Change::Finalize { version: 8, last_node: NodeId(OPERATOR) });
+    cluster.propose(OPERATOR, tessera_map::Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });
     forget_the_first_epochs(&mut cluster, &[1, 2]);
-    assert_eq!(cluster.map().version().number(), 8);
+    assert_eq!(cluster.map().version().number(), 10);
     cluster.cut(&[3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
     cluster.start(3);
     assert!(serves(&mut cluster, 3));

@@ -159,7 +159,6 @@ fn wait_beside_a_replay(change: impl FnOnce(&mut Plan)) -> Duration {
 
 #[test]
 fn a_node_that_replays_votes_as_soon_as_it_is_needed() {
-    assert!(wait_beside_a_replay(|plan| plan.versions = Versions::Eight) < ms(80));
     assert!(wait_beside_a_replay(|plan| plan.verifies_all_writes = false) < ms(80));
     // The rest of the replay takes 75 ms. A write that 3 had passed over would take 400 ms.
     assert!(wait_beside_a_replay(|_| {}) < ms(125));

@@ -49,7 +49,7 @@ fn a_read_that_its_replica_answers_late_leaves_no_attempt_undecided() {
 fn a_read_is_answered_after_its_node_was_paused_through_a_split() {
     let mut plan = plan(&[&[1, 2, 3]]);
     plan.timing.request = ms(30_000);
-    let mut cluster = Script::with(Plan { versions: Versions::Eight, ..plan });
+    let mut cluster = Script::with(unverified(plan));
     cluster.commit(3, &["k0"]);
     let unheard = cluster.withhold(4, &[3], pre_accept);
     cluster.commit(4, &["k0"]);

@@ -8,7 +8,7 @@ use tessera_model::{Answer, Guard, Key, Operation, Request, Test, Value};
 use tessera_protocol::Overrule;
 use tessera_protocol::message::ToProposer;
 use tessera_protocol::report::{Event, Wait};
-use tessera_sim::{RuleId, Versions};
+use tessera_sim::RuleId;
 
 use super::bundles::{DECLINED, DONE, guard, outcome, pay, put};
 use super::tallies::{add, decision, opened, stored, verdict};
@@ -438,9 +438,9 @@ fn an_orphan_is_ended_only_for_the_riders_of_the_spoke_that_lost_it() {
 }
 
 /// One coordinator gets so many payments to `k0` from eight ranges, with this time between them. Returns the stars and their riders.
-fn trickle(versions: Versions, count: usize, gap: Duration) -> [u64; 2] {
+fn trickle(count: usize, gap: Duration) -> [u64; 2] {
     let ranges = [&[&HUB[..]][..], &[&FIRST[..]; 8]].concat();
-    let mut cluster = open(Plan { versions, hop: ms(2), ..plan(&ranges) });
+    let mut cluster = open(Plan { hop: ms(2), ..plan(&ranges) });
     let mut calls = vec![];
     for number in 0..count {
         calls.push(add(&mut cluster, 4, &[(&format!("k{}.{number}", 1 + number % 8), -1), ("k0", 1)]));
@@ -458,8 +458,7 @@ fn trickle(versions: Versions, count: usize, gap: Duration) -> [u64; 2] {
 /// `S-no-spacing`.
 #[test]
 fn the_payments_of_several_turns_share_a_star_only_while_their_key_is_busy() {
-    let [stars, riders] = trickle(Versions::Newest, 300, ms(1) / 3);
+    let [stars, riders] = trickle(300, ms(1) / 3);
     assert!(riders > 200 && riders > 8 * stars, "{stars} stars had {riders} riders");
-    assert_eq!(trickle(Versions::Newest, 50, ms(10)), [0, 0]);
-    assert_eq!(trickle(Versions::Oldest, 100, ms(1) / 3), [0, 0]);
+    assert_eq!(trickle(50, ms(10)), [0, 0]);
 }

@@ -100,11 +100,8 @@ fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
 /// No generation retires here, so the results would be confirmed.
 #[test]
 fn a_scan_whose_rows_are_replaced_under_it_is_run_again() {
-    for (versions, verifies_all_writes) in
-        [(Versions::Newest, false), (Versions::Newest, true), (Versions::Oldest, false)]
-    {
-        let mut cluster =
-            Script::with(Plan { versions, verifies_all_writes, backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
+    for verifies_all_writes in [false, true] {
+        let mut cluster = Script::with(Plan { verifies_all_writes, backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) });
         cluster.commit(1, &["k0"]);
         cluster.slow_scans(1, ms(4500));
         let slow = cluster.submit(1, statement());

@@ -94,20 +94,15 @@ fn a_joint_step_does_not_go_on_to_the_replacement_once_the_first_folder_is_back(
     }
 }
 
-/// The map refuses to end such a step, so the planner has to turn it back. At version 8 it must do so for the system range too.
+/// The map refuses to end such a step, so the planner has to turn it back.
 #[test]
 fn a_joint_step_ends_whenever_the_first_folder_comes_back() {
-    for (is_system, stage, delay) in [false, true].into_iter().flat_map(|is_system| {
-        (0..2).flat_map(move |stage| [0, 2, 8, 30].map(|delay| (is_system, stage, delay)))
-    }) {
-        let versions = if is_system { Versions::Eight } else { Versions::Newest };
-        let mut cluster =
-            Script::with(Plan { anchors_last: true, versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
+    for (stage, delay) in (0..2).flat_map(|stage| [0, 2, 8, 30].map(|delay| (stage, delay))) {
+        let mut cluster = Script::with(Plan { anchors_last: true, ..Plan::unattended(3, &[&[1, 2, 3]]) });
         cluster.commit(1, &["k0"]);
         let slow_copy = stray(&mut cluster);
         cluster.lift(slow_copy);
-        let range = if is_system { cluster.map().system_range().id } else { RangeId(1) };
-        run_to_stage(&mut cluster, range, stage);
+        run_to_stage(&mut cluster, RangeId(1), stage);
         cluster.run_for(ms(delay));
         cluster.kill(1);
         start_on_the_other_folder(&mut cluster);

@@ -1,70 +1,52 @@
-//! Clusters that begin at version 7. The monitor fails any story in which a node writes a newer form too early.
+//! Clusters that begin at an older version. The monitor fails any story in which a node writes a newer form too early.
 
 use tessera_map::{Change, ClusterVersion, Refusal};
-use tessera_model::{Answer, Failure, Guard, Key, NodeId, Operation, Verdict, Version};
+use tessera_model::{Answer, Failure, Key, NodeId, Operation, Verdict};
 use tessera_sim::Versions;
 
 use super::*;
 
 /// `k0` holds 100.
 fn old_cluster() -> Script {
-    let mut cluster = Script::with(Plan { versions: Versions::Oldest, tallies: true, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster =
+        Script::with(Plan { versions: Versions::Previous, tallies: true, ..plan(&[&[1, 2, 3]]) });
     let call = cluster.write(1, vec![], vec![Operation::Put(Key::new("k0"), 100.into())]);
     committed(&mut cluster, call);
     cluster
 }
 
-fn add(cluster: &mut Script, machine: u32, guards: Vec<Guard>, delta: i64) -> usize {
-    cluster.write(machine, guards, vec![Operation::QuietAdd(Key::new("k0"), delta)])
+fn add(cluster: &mut Script, machine: u32, delta: i64) -> usize {
+    cluster.write(machine, vec![], vec![Operation::QuietAdd(Key::new("k0"), delta)])
 }
 
 /// It must have no result.
 #[track_caller]
-fn committed(cluster: &mut Script, call: usize) -> Option<Version> {
+fn committed(cluster: &mut Script, call: usize) {
     match cluster.await_reply(call) {
         Ok(Answer::Ran { outcome, results })
-            if outcome.verdict == Verdict::Committed && results[0].entries.is_empty() =>
-        {
-            outcome.version
-        }
+            if outcome.verdict == Verdict::Committed && results[0].entries.is_empty() => {}
         reply => panic!("{reply:?}"),
     }
 }
 
 fn finalize(cluster: &mut Script) {
-    cluster.propose(1, Change::Finalize { version: 8, last_node: cluster.map().last_node() });
+    cluster.propose(1, Change::Finalize { version: 10, last_node: cluster.map().last_node() });
     cluster.run_until(|cluster| {
-        (1..=3).all(|machine| cluster.node(machine).map().unwrap().version() == ClusterVersion::V8)
+        (1..=3).all(|machine| cluster.node(machine).map().unwrap().version() == ClusterVersion::V10)
     });
 }
 
+/// 1 and 2 apply the add under a map of version 9, and 3 under one of version 10. Their rows must end up the same.
 #[test]
-fn deadlines_and_the_versions_of_outcomes_begin_with_version_8() {
-    let mut cluster = old_cluster();
-    let call = add(&mut cluster, 1, vec![Guard::before(u64::MAX)], 1);
-    assert_eq!(cluster.await_reply(call), Err(Failure::NeedsUpgrade));
-    let call = add(&mut cluster, 1, vec![], 20);
-    assert_eq!(committed(&mut cluster, call), None);
-    assert_eq!(cluster.read(4, "k0"), "120");
-
-    finalize(&mut cluster);
-    let call = add(&mut cluster, 1, vec![Guard::before(u64::MAX)], 300);
-    assert!(committed(&mut cluster, call).is_some());
-    assert_eq!(cluster.read(4, "k0"), "420");
-    cluster.finish();
-}
-
-/// 1 and 2 apply the add under a map of version 7, and 3 under one of version 8. Their rows must end up the same.
-#[test]
-fn an_attempt_of_version_7_means_the_same_to_a_replica_that_has_version_8() {
+fn an_attempt_of_version_9_means_the_same_to_a_replica_that_has_version_10() {
     let mut cluster = old_cluster();
     let late =
         cluster.hold_messages(|parcel, message| parcel.to.0 == 3 && matches!(message, Message::Share(..)));
-    let call = add(&mut cluster, 4, vec![], 20);
+    let call = add(&mut cluster, 4, 20);
     committed(&mut cluster, call);
     finalize(&mut cluster);
     assert_ne!(cluster.stored_value(3, "k0").as_deref(), Some("120"));
-    let call = add(&mut cluster, 1, vec![], 300);
+    let call = add(&mut cluster, 1, 300);
     cluster.lift(late);
     committed(&mut cluster, call);
     assert_eq!(cluster.read(3, "k0"), "420");
@@ -75,7 +57,7 @@ fn an_attempt_of_version_7_means_the_same_to_a_replica_that_has_version_8() {
 fn finalizing_lapses_if_a_node_has_joined_since_the_roll_call() {
     let mut cluster = old_cluster();
     let last_node = NodeId(cluster.map().last_node().0 - 1);
-    cluster.propose(1, Change::Finalize { version: 8, last_node });
+    cluster.propose(1, Change::Finalize { version: 10, last_node });
     cluster.run_until(|cluster| cluster.last_change_answer().is_some());
     assert_eq!(cluster.last_change_answer(), Some(&Err(Refusal::Outdated)));
     cluster.finish();
@@ -86,7 +68,46 @@ fn finalizing_lapses_if_a_node_has_joined_since_the_roll_call() {
 fn finalizing_again_does_not_move_the_epoch_in_which_the_version_began() {
     let mut cluster = old_cluster();
     finalize(&mut cluster);
-    let again = Change::Finalize { version: 8, last_node: cluster.map().last_node() };
+    let again = Change::Finalize { version: 10, last_node: cluster.map().last_node() };
     assert_eq!(cluster.map().draft([&again]), (None, vec![Err(Refusal::Outdated)]));
     cluster.finish();
+}
+
+const RETIRED: [(Versions, ClusterVersion); 2] =
+    [(Versions::FromSeven, ClusterVersion::V7), (Versions::FromEight, ClusterVersion::V8)];
+
+/// `V-serves-retired`, `V-never-migrates`.
+#[test]
+fn a_cluster_that_is_too_old_to_serve_first_begins_version_9_and_no_later_one() {
+    for (versions, first) in RETIRED {
+        let mut cluster = Script::with(Plan { versions, tallies: true, ..unattended_plan(&[&[1, 2, 3]]) });
+        let no_writers = cluster
+            .discard_messages(|parcel, message| parcel.to.0 >= 8 && matches!(message, Message::Share(..)));
+        assert!(!serves(&mut cluster, 1));
+        let call = add(&mut cluster, 1, 20);
+        assert_eq!(cluster.await_reply(call), Err(Failure::NotServing));
+        assert_eq!(cluster.map().version(), first);
+
+        cluster.lift(no_writers);
+        assert!(serves(&mut cluster, 1));
+        let call = add(&mut cluster, 1, 300);
+        committed(&mut cluster, call);
+        assert_eq!((cluster.map().version(), cluster.read(2, "k0")), (ClusterVersion::V9, "300".into()));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_node_that_has_missed_the_migration_returns_at_a_new_address() {
+    for (versions, first) in RETIRED {
+        let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]) });
+        assert_eq!(cluster.node(2).map().unwrap().version(), first);
+        cluster.renumber(2);
+        assert!(serves(&mut cluster, 1));
+        cluster.commit(1, &["k0"]);
+        cluster.start(2);
+        assert!(serves(&mut cluster, 2));
+        assert_eq!(cluster.read(2, "k0"), "1,");
+        cluster.finish();
+    }
 }

@@ -34,8 +34,8 @@ fn the_first_packets_of_a_start_are_read_once_it_has_shown_where_it_runs() {
 }
 
 /// 1 and 2 have a write that 3 lacks, and 1 is away. 2 waits on an old disk, and is then started on its own.
-fn back_on_the_right_disk_at(versions: Versions) -> Script {
-    let mut cluster = strict_at(versions, &[1, 2, 3]);
+fn back_on_the_right_disk() -> Script {
+    let mut cluster = strict(&[1, 2, 3]);
     cluster.run_for(ms(10));
     cluster.back_up(2);
     let missed = cluster.isolate(&[3]);
@@ -54,14 +54,7 @@ fn back_on_the_right_disk_at(versions: Versions) -> Script {
     cluster
 }
 
-/// Version 8 cannot tell that the old disk has only waited, and so sets the right one aside.
-fn back_on_the_right_disk() -> Script {
-    let mut cluster = back_on_the_right_disk_at(Versions::Eight);
-    assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
-    cluster
-}
-
-/// Version 9 sets the right disk aside only if another has gone on in its place. Here that is a copy with the same rows.
+/// The right disk is set aside only if another has gone on in its place. Here that is a copy with the same rows.
 fn back_after_a_copy_went_on() -> Script {
     let mut cluster = strict(&[1, 2, 3]);
     cluster.run_for(FORGETTING);
@@ -79,9 +72,10 @@ fn back_after_a_copy_went_on() -> Script {
 
 #[test]
 fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
-    let mut cluster = back_on_the_right_disk();
+    let mut cluster = back_after_a_copy_went_on();
     cluster.take_back(2);
     assert!(serves(&mut cluster, 2));
+    cluster.commit(2, &["k0"]);
     assert_eq!(cluster.read(3, "k0"), "1,2,");
     cluster.kill(2);
     cluster.start(2);
@@ -94,7 +88,7 @@ fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
 
 #[test]
 fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
-    let mut cluster = back_on_the_right_disk_at(Versions::Newest);
+    let mut cluster = back_on_the_right_disk();
     assert!(!serves(&mut cluster, 2), "the old disk may have gone on with 1");
     assert!(!cluster.report(2).candidate, "a sound disk was set aside");
     cluster.start(1);
@@ -105,10 +99,7 @@ fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
 
 #[test]
 fn a_word_for_reboots_takes_no_disk_back() {
-    [back_on_the_right_disk(), back_after_a_copy_went_on()].into_iter().for_each(give_a_word_for_reboots);
-}
-
-fn give_a_word_for_reboots(mut cluster: Script) {
+    let mut cluster = back_after_a_copy_went_on();
     let incarnation = cluster.report(2).shelved.unwrap().label;
     cluster.overrule(2, Overrule::TrustLife(incarnation, Trust::Unproven));
     assert!(!serves(&mut cluster, 2) && cluster.report(2).candidate);
@@ -200,10 +191,7 @@ fn a_disk_that_is_exposed_between_two_words_of_trust_stays_aside() {
 /// The disk is given up after it was taken back, and so is set aside again, as the same member's.
 #[test]
 fn a_repeated_ruling_takes_back_no_disk_that_was_set_aside_anew() {
-    [back_on_the_right_disk(), back_after_a_copy_went_on()].into_iter().for_each(repeat_a_ruling);
-}
-
-fn repeat_a_ruling(mut cluster: Script) {
+    let mut cluster = back_after_a_copy_went_on();
     let ruling = cluster.take_back(2);
     assert!(serves(&mut cluster, 2));
     cluster.start(1);

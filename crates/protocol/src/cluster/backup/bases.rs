@@ -12,7 +12,6 @@ use super::Backup;
 use crate::context::{Context, Timer};
 use crate::format::backup::{BaseChunk, BaseRead};
 use crate::format::disk::{ReadId, ReadWork};
-use crate::format::voice::verifies_reads;
 use crate::replica::{Replica, Replicas};
 
 #[derive(Default)]
@@ -130,7 +129,7 @@ impl Bases {
             end: cursor.as_ref().map_or_else(|| outcomes.end.clone(), Cell::listed),
         };
         let mut spans = vec![outcomes.intersect(&covered), values.intersect(&covered)];
-        spans.retain(|span| !span.is_empty() && verifies_reads(&context.map));
+        spans.retain(|span| !span.is_empty() && context.map.verifies_all_writes());
         let now = context.now();
         if !spans.is_empty() {
             context.agenda.wake(now, Timer::Scrub);

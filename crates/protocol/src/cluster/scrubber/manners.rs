@@ -7,7 +7,6 @@ use tessera_model::{Instant, Span};
 
 use crate::cluster::comparer::Manner;
 use crate::context::Context;
-use crate::format::voice::has_witnesses;
 
 const UNJUDGED_MAX: usize = 64;
 /// Twice such a page still fits an answer.
@@ -28,9 +27,6 @@ impl Manners {
     ///
     /// It insists only so long after a refusal that an add which was in doubt then is known to be stuck, and is not waited for.
     pub fn choose(&self, context: &mut Context, span: &Span) -> Manner {
-        if !has_witnesses(&context.map) {
-            return Manner::default();
-        }
         let is_ripe = |since: Instant| context.now() - since >= context.timing.queue_wait();
         let insists = self.unjudged.iter().any(|(page, since)| page.overlaps(span) && is_ripe(*since));
         Manner { is_from_the_end: context.random.bool(), insists, ..Manner::default() }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tessera_map::{Change, ClusterVersion};
+use tessera_map::Change;
 use tessera_model::Instant;
 
 use crate::context::Context;
@@ -46,11 +46,7 @@ impl CapacityMeter {
         let is_idle = std::mem::replace(&mut self.applied, applied) == applied;
         let passed = context.now() - std::mem::replace(&mut self.since, context.now());
         let worked = std::mem::take(&mut self.worked).min(passed);
-        if is_idle
-            || worked.is_zero()
-            || !map.settings().autopilot.balance
-            || map.version() < ClusterVersion::V8
-        {
+        if is_idle || worked.is_zero() || !map.settings().autopilot.balance {
             self.samples.clear();
             return None;
         }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tessera_map::{ClusterVersion, Map};
+use tessera_map::Map;
 use tessera_model::{Key, Timestamp, Version};
 
 use crate::Timing;
@@ -49,7 +49,7 @@ pub(crate) fn insists(map: &Map, share: &Share) -> bool {
     !share.read_only
         && !share.body.is_bundle()
         && share.body.only_reads()
-        && map.version_at(share.epoch) >= ClusterVersion::V9
+        && map.version_at(share.epoch).has_insistent_reads()
 }
 
 /// A scan over several ranges does not. While any link is bad, some tally in its span is always late, so it would starve.

@@ -1,9 +1,9 @@
 //! Q1: the uses of a cell whose order among each other may make no difference.
 
 use smallvec::{SmallVec, smallvec};
-use tessera_map::{ClusterVersion, Map};
+use tessera_map::Map;
 
-use super::{Action, Body, KeyedStep, Step, traits};
+use super::{Action, Body, Step, traits};
 use crate::format::attempt::Share;
 
 /// The longest integer.
@@ -74,20 +74,6 @@ impl Tally {
 }
 
 impl Body {
-    /// As version 7 has it, in which every use is exact and every add returns its sum.
-    pub(crate) fn without_tallies(self) -> Self {
-        if self.bytes()[0] & traits::TALLIES == 0 {
-            return self;
-        }
-        let steps = self.keyed_steps().map(|step| match step.action {
-            Action::QuietAdd(delta) => KeyedStep { action: Action::Add(delta), ..step },
-            _ => step,
-        });
-        let mut bytes = Self::build(self.claim(), steps).bytes().to_vec();
-        bytes[0] &= !traits::TALLIES;
-        Self::own(&bytes)
-    }
-
     /// By the numbers of the cells. It ends where the rest are exact. A bundle's use is a tally if every rider's is.
     pub(crate) fn tallies(&self, cells: usize) -> SmallVec<[Option<Tally>; 6]> {
         if self.bytes()[0] & traits::TALLIES == 0 {
@@ -126,7 +112,10 @@ impl Share {
     #[inline]
     pub(crate) fn tallies(&self, map: &Map, cells: usize) -> SmallVec<[Option<Tally>; 6]> {
         let mut tallies = self.body.tallies(cells);
-        if self.body.is_bundle() && self.route.len() > 1 && map.version_at(self.epoch) < ClusterVersion::V9 {
+        if self.body.is_bundle()
+            && self.route.len() > 1
+            && !map.version_at(self.epoch).has_tallies_on_absent_rows()
+        {
             tallies.iter_mut().flatten().for_each(|tally| tally.needs_row = true);
         }
         tallies
@@ -135,9 +124,15 @@ impl Share {
 
 #[cfg(test)]
 mod tests {
-    use tessera_model::{Guard, Key, Operation, Request, RequestId, Test, Transaction, Uuid};
+    use tessera_map::ClusterVersion;
+    use tessera_model::{
+        ClusterId, Epoch, GenerationId, Guard, Key, Operation, Request, RequestId, Span, Test, Transaction,
+        Uuid,
+    };
 
     use super::*;
+    use crate::format::attempt::ShareId;
+    use crate::format::route::Route;
 
     fn body(tests: &[Test], operations: &[fn(Key) -> Operation]) -> Body {
         let key = || Key::new("balance");
@@ -158,6 +153,25 @@ mod tests {
         assert_eq!(tally(&[Test::Exists(false)], &[DEBIT]), None);
         assert_eq!(tally(&[], &[DEBIT, Operation::Get]), None);
         assert_eq!(tally(&[], &[DEBIT, |key| Operation::QuietAdd(key, i64::MIN)]), None);
+    }
+
+    #[test]
+    fn a_bundle_of_version_8_needs_its_row_under_any_later_map() {
+        let old =
+            Map::found(ClusterId(1), Default::default(), vec![], vec![]).beginning_at(ClusterVersion::V8);
+        let map = old.advance(&old.draft(&old.migration()).0.unwrap()).unwrap();
+        let needs_row = |epoch| {
+            let share = Share {
+                id: ShareId { generation: GenerationId(1), attempt: Default::default() },
+                epoch: Epoch(epoch),
+                route: Route::new([1, 2].map(GenerationId).into_iter(), 2),
+                local: false,
+                read_only: false,
+                body: Body::bundle(&[&body(&[], &[DEBIT]); 2], &Span::data()),
+            };
+            share.tallies(&map, 3)[0].unwrap().needs_row
+        };
+        assert_eq!([1, 2].map(needs_row), [true, false]);
     }
 
     #[test]

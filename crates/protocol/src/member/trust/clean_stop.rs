@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use tessera_map::ClusterVersion;
-
 use crate::context::Timer;
 use crate::context::journal::Fact;
 use crate::coordinator::Caller;
@@ -55,9 +53,7 @@ impl Member {
                 .system_range()
                 .generations()
                 .all(|open| open.quorum(|node| context.silence(node) < silence_max));
-        let can_write =
-            context.map.version() >= ClusterVersion::V8 && context.node.headroom > Headroom::Exhausted;
-        is_of_use && can_write
+        is_of_use && context.node.headroom > Headroom::Exhausted
     }
 
     pub(in crate::member) fn use_up_token(&mut self) {

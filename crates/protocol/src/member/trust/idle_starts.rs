@@ -2,7 +2,6 @@
 //!
 //! Peers go by the numbers of incarnations. So the node starts again, with a number above those that it passes over.
 
-use tessera_map::ClusterVersion;
 use tessera_model::{NodeId, Position};
 
 use super::incarnations::is_remembered;
@@ -30,8 +29,7 @@ impl Member {
     /// Whether the sender has `seen` only an idle start, of a disk that had done nothing which this one lacks.
     pub(super) fn may_pass_over(&self, packet: &Packet, seen: LastSeen) -> bool {
         let last_active = packet.starts.idleness().recipient.and_then(|it| it.last_active);
-        self.context.map.version() >= ClusterVersion::V9
-            && self.incarnations.exposed_by.is_none()
+        self.incarnations.exposed_by.is_none()
             && seen.number < NUMBER_MAX
             && last_active.is_some_and(|point| self.has_reached(packet.from, point))
     }
@@ -65,7 +63,7 @@ impl Member {
     pub(super) fn pass_over_reported_starts(&mut self) {
         let reported = self.incarnations.latest.get(&self.context.me).copied().unwrap_or_default();
         let is_outlived = (self.context.node.chain.current().number + 1..NUMBER_MAX).contains(&reported);
-        if is_outlived && self.context.map.version() >= ClusterVersion::V9 {
+        if is_outlived {
             self.restart_above(reported);
         }
     }

@@ -18,7 +18,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tessera_map::{ClusterVersion, Delta, Map};
+use tessera_map::{Delta, Map};
 use tessera_model::{Epoch, Instant, NodeId, Position};
 
 pub(in crate::member) use self::lookup::{HashReads, Lookups};
@@ -84,9 +84,7 @@ impl Lineage {
         let (old, expired) = (older_than(RECENT_MAX), older_than(Limits::JOURNALED_EPOCHS_MAX as u64));
         let early = hashes.partition_point(|&(epoch, _)| is_early(map, epoch));
         hashes.drain(early.min(old)..old);
-        if map.version() >= ClusterVersion::V8 {
-            hashes.drain(..expired.min(early));
-        }
+        hashes.drain(..expired.min(early));
         hashes.drain(..hashes.len().saturating_sub(EPOCHS_MAX));
     }
 
@@ -169,7 +167,7 @@ impl Lineage {
 /// The system range has no hash of an epoch of version 7, so nodes keep those for as long as that version does.
 /// The one that follows them is kept too, since a node asks for them by it.
 fn is_early(map: &Map, epoch: Epoch) -> bool {
-    map.version_at(Epoch(epoch.0.max(2) - 1)) < ClusterVersion::V8
+    !map.version_at(Epoch(epoch.0.max(2) - 1)).has_hashes_of_maps()
 }
 
 fn sum(removal_secrets: impl Iterator<Item = u64>) -> u64 {
@@ -255,7 +253,7 @@ impl Member {
         }
         match self.lineage.hash_of(packet.epoch) {
             Some(ours) => Some(ours != packet.map_hash),
-            None if map.version_at(packet.epoch) < ClusterVersion::V8 => Some(false),
+            None if !map.version_at(packet.epoch).has_hashes_of_maps() => Some(false),
             None => self.lookups.judge(&mut self.context, packet),
         }
     }

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 
-use tessera_map::ClusterVersion;
 use tessera_model::{CellView, Key, Timestamp};
 
 use super::Holdings;
@@ -27,7 +26,7 @@ impl Draft {
     /// For a whole copy that replaces sound rows. `None` unless it says more than the marks have.
     pub fn of(context: &Context, ours: Holdings, copy: &History, remembered: &[Effect]) -> Option<Self> {
         let reached = ours.floors.reached();
-        context.map.archive().filter(|_| context.map.version() >= ClusterVersion::V9)?;
+        context.map.archive()?;
         if ours.group.is_system() {
             return None;
         }

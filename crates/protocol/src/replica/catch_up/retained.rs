@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tessera_map::ClusterVersion;
 use tessera_model::{Instant, NodeId, Span};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -63,7 +62,7 @@ impl RetainedTails {
             })
         };
         let known = self.0.remove(&receiver).filter(goes_on);
-        if request.wants_bookmarks && context.map.version() >= ClusterVersion::V9 {
+        if request.wants_bookmarks {
             self.0.extend(known.or_else(fresh).map(|tail| (receiver, tail)));
         }
     }

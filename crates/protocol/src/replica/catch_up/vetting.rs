@@ -3,9 +3,9 @@
 //! The two would otherwise second each other's wrong row. A range that is short of a replica does not wait for this: it
 //! needs the learner's vote, and two survivors that differ could not say who is right.
 //!
-//! This holds for a move that began at cluster version 8, which cannot mark a replica as second-hand (W5).
+//! This holds for a move that began before cluster version 9, which could not mark a replica as second-hand (W5).
 
-use tessera_map::{ClusterVersion, Reason};
+use tessera_map::Reason;
 use tessera_model::{Instant, NodeId, Span};
 
 use crate::context::Context;
@@ -35,8 +35,7 @@ impl Vetting {
         let range = &group.range;
         let movement = range.movement.as_ref().filter(|_| range.learner() == Some(context.me))?;
         let is_the_leavers = self.source.is_some() && self.source == movement.from;
-        let can_judge = context.map.version() >= ClusterVersion::V8
-            && context.map.version_at(movement.since) < ClusterVersion::V9
+        let can_judge = !context.map.version_at(movement.since).has_marked_learners()
             && movement.reason != Reason::Damaged
             && range.replicas().len() > 2
             && range.replicas().iter().all(|&node| context.map.is_present(node) && !context.is_down(node))

@@ -81,17 +81,6 @@ fn an_archive_is_set_only_if_every_node_finds_the_same_one() {
 }
 
 #[test]
-fn an_archive_needs_cluster_version_8() {
-    let place = Place::folder();
-    Dev::start("--nodes 3 --cluster-version 7").refuses(
-        &format!("backup start --to {}", place.url),
-        4,
-        "version 8",
-    );
-    assert!(!place.path().exists());
-}
-
-#[test]
 fn a_node_that_has_missed_the_start_of_a_backup_cannot_say_that_there_is_none() {
     let (place, dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 1"));
     dev.signal("n1", rustix::process::Signal::KILL);

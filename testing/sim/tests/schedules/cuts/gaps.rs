@@ -1,7 +1,6 @@
 //! Neither moves nor one lost disk leave a gap, whenever they come and whatever the clocks say.
 
 use tessera_model::{Value, Verdict};
-use tessera_sim::Versions;
 
 use super::super::tallies::{add, opened, verdict};
 use super::*;
@@ -229,10 +228,10 @@ fn quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuc
     finish_without_a_gap(cluster);
 }
 
-/// `C4-copy-ends-at-the-tick`. Only version 9 lets a log vouch for more than its marks.
+/// `C4-copy-ends-at-the-tick`.
 #[test]
 fn copies_within_one_long_tick_leave_no_gap() {
-    for versions in [Versions::Eight, Versions::Newest] {
+    for versions in LAST_TWO {
         let mut cluster = opened(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.start_backup(OPERATOR, TICK);
         cluster.start_backup(OPERATOR, TICK * 60);

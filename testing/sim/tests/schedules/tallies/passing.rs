@@ -242,14 +242,13 @@ fn with_a_new_account_in_doubt(versions: Versions, credits: usize) -> Script {
     cluster
 }
 
-/// `Q2-absent-in-old-bundles`. Under version 8, the part of a bundle depends on whether its row exists.
 #[test]
 fn a_credit_to_a_new_account_passes_those_in_doubt() {
     for (versions, credits) in LAST_TWO.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)]) {
         let mut cluster = with_a_new_account_in_doubt(versions, credits);
         cluster.run_for(ms(3000));
         let credit = add(&mut cluster, 2, &[("k0.new", 1)]);
-        assert_eq!(cluster.await_reply(credit).is_ok(), credits == 1 || versions == Versions::Newest);
+        assert!(cluster.await_reply(credit).is_ok());
         cluster.finish();
     }
 }

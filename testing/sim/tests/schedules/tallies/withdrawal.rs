@@ -89,16 +89,16 @@ struct StuckRead {
 
 impl StuckRead {
     fn new(guards: Vec<Guard>) -> Self {
-        Self::under(Versions::Newest, guards)
+        Self::under(true, guards)
     }
 
-    fn under(versions: Versions, guards: Vec<Guard>) -> Self {
-        Self::on([&[1, 2, 3], &[5, 6, 7]], versions, guards)
+    fn under(verifies_all_writes: bool, guards: Vec<Guard>) -> Self {
+        Self::on([&[1, 2, 3], &[5, 6, 7]], verifies_all_writes, guards)
     }
 
-    fn on(ranges: [&'static [u32]; 2], versions: Versions, guards: Vec<Guard>) -> Self {
+    fn on(ranges: [&'static [u32]; 2], verifies_all_writes: bool, guards: Vec<Guard>) -> Self {
         let mut cluster =
-            opened(Plan { backlog_bytes: 1 << 20, versions, ..plan(&ranges).without_delegates() });
+            opened(Plan { backlog_bytes: 1 << 20, verifies_all_writes, ..plan(&ranges).without_delegates() });
         let slow = cluster.hold(move |parcel| parcel.from.0 == 8 && ranges[1].contains(&parcel.to.0));
         cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Prepare(_))));
         add(&mut cluster, 8, &[("k0", 7), ("k1", 7)]);
@@ -160,12 +160,12 @@ fn a_read_that_was_passed_does_not_say_which_guard_has_failed() {
     story.finish();
 }
 
-/// `Q6-answers-withdrawn`, `Q6-confirms-only-commits`. Under version 8, one replica's results are enough for a read.
+/// `Q6-answers-withdrawn`, `Q6-confirms-only-commits`. One replica's results are enough for a read.
 #[test]
-fn a_read_that_was_passed_is_not_answered_under_version_8_either() {
+fn a_read_that_was_passed_is_not_answered_by_one_replica_either() {
     let guard = |test| Guard { key: Key::new("k0"), test };
     for guards in [vec![], vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]] {
-        let mut story = StuckRead::under(Versions::Eight, guards);
+        let mut story = StuckRead::under(false, guards);
         story.pass();
         story.finish();
     }
@@ -176,7 +176,7 @@ fn a_read_that_was_passed_is_not_answered_under_version_8_either() {
 fn a_read_that_was_passed_is_not_answered_from_two_replicas_that_do_not_know() {
     let guard = |test| Guard { key: Key::new("k0"), test };
     for guards in [vec![], vec![guard(Test::Equals(107.into())), guard(Test::AtMost(0))]] {
-        let mut story = StuckRead::on([&[1, 2, 3, 10, 11], &[5, 6, 7, 9, 12]], Versions::Newest, guards);
+        let mut story = StuckRead::on([&[1, 2, 3, 10, 11], &[5, 6, 7, 9, 12]], true, guards);
         story.pass_unknown_to(&[3, 11]);
         story.finish();
     }

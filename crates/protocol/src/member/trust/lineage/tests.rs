@@ -1,6 +1,6 @@
 use std::ops::RangeInclusive;
 
-use tessera_map::{Candidate, Change, Profile, SettingsChange};
+use tessera_map::{Candidate, Change, ClusterVersion, Profile, SettingsChange};
 use tessera_model::{ClusterId, Span};
 
 use super::*;

@@ -4,7 +4,6 @@
 //! makes it durable, with a note of that bookmark. The next incarnation finds a copy that has broken off, and treats it
 //! as it would if the source had restarted. The source alone judges whether it can go on.
 
-use tessera_map::ClusterVersion;
 use tessera_model::CopyId;
 
 use super::IncomingCopy;
@@ -19,8 +18,7 @@ const TRIES_MAX: u32 = 8;
 impl IncomingCopy {
     /// Call it when all up to the last bookmark has been given to the disk.
     pub(super) fn checkpoint(&self, context: &mut Context, tries: u32) {
-        let last = self.bookmarks.as_ref().and_then(Bookmarks::last);
-        let Some(bookmark) = last.filter(|_| context.map.version() >= ClusterVersion::V9) else { return };
+        let Some(bookmark) = self.bookmarks.as_ref().and_then(Bookmarks::last) else { return };
         let note = Box::new(CopyNote {
             source: self.source,
             bookmark: bookmark.clone(),

@@ -142,7 +142,7 @@ fn an_archive_that_cannot_be_used_is_named_and_the_nodes_can_still_found_an_empt
     import(&other, 100, 10);
     founders.restore(&other, "").fails(4, "add that URL, or one above it, to its --archives");
     founders.restore(&place, "--at 1").fails(4, "choose a time that the archive can restore");
-    founders.restore(&place, "--cluster-version 7").fails(2, "cannot be used with");
+    founders.restore(&place, "--cluster-version 8").fails(2, "speaks cluster versions 9 to");
     founders.spawn("init --at 5", &place).wait().fails(2, "--restore");
     let with_keys = founders.spawn(&format!("init --restore s3://id:{SECRET}@bucket/archive"), &place).wait();
     assert!(with_keys.code == Some(2) && !with_keys.stderr.contains(SECRET), "{with_keys:?}");

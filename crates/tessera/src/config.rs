@@ -5,7 +5,8 @@
 //! needs nothing here. The image's own defaults are set in the same way, before the file's.
 
 use std::ffi::OsString;
-use std::fs;
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -13,6 +14,7 @@ use clap::{Arg, Command};
 use toml::{Table, Value};
 
 use crate::exit::Exit;
+use crate::input::as_utf8;
 
 pub const VARIABLE: &str = "TESSERA_CONFIG";
 const DEFAULT_DATA_DIR: &str = "TESSERA_DEFAULT_DATA_DIR";
@@ -65,7 +67,7 @@ fn flag(arguments: impl Iterator<Item = OsString>) -> Option<OsString> {
 }
 
 fn with_defaults(mut command: Command, path: &Path) -> Result<Command> {
-    for (key, value) in fs::read_to_string(path)?.parse::<Table>()? {
+    for (key, value) in io::read_to_string(as_utf8(File::open(path)?))?.parse::<Table>()? {
         let find =
             |command: &Command| command.get_arguments().find(|flag| flag.get_long() == Some(&key)).cloned();
         let common = find(&command);

@@ -2,6 +2,7 @@
 //! a long scan is one for each page.
 
 mod id;
+mod script;
 mod step;
 
 use std::io;
@@ -32,6 +33,7 @@ Steps:
   delete KEY       append KEY VALUE   quiet-add KEY NUMBER
 
 Guards are tested on the state before the operations.
+On standard input, a line that begins with # is a comment. None may follow a step, so in a value, a # beside a space is written \\x23.
 A space in a key, or at either end of a value, is written \\x20. Other white space in a key needs its bytes' escapes too.
 `add` prints the new value. `quiet-add` does not, and so need not wait for other quiet adds to a busy key.
 The guard `before` holds if the timestamp of the transaction is earlier than so many milliseconds after 1970.
@@ -178,14 +180,7 @@ async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
 
 async fn txn(client: &Client, mut steps: Vec<Step>, id: Option<RequestId>, common: &Common) -> Result<()> {
     if steps.is_empty() {
-        let text = io::read_to_string(io::stdin())?;
-        let lines = text
-            .lines()
-            .map(|line| line.trim_start_matches('\u{feff}'))
-            .filter(|line| !line.trim().is_empty());
-        let parse =
-            |line: &str| line.parse().map_err(|why| Exit::Invalid.because(format!("'{line}': {why}")));
-        steps = lines.map(parse).collect::<Result<_>>()?;
+        steps = script::read(io::stdin())?;
     }
     let (guards, operations): (Vec<_>, Vec<_>) = steps.iter().partition(|step| step.is_guard());
     let mut transaction = Step::transaction(&steps);

@@ -2,7 +2,7 @@ use serde_json::Value;
 use tessera_client::{Client, Transaction};
 use uuid::Uuid;
 
-use crate::harness::{Dev, tessera};
+use crate::harness::{Dev, Ended, tessera};
 
 #[test]
 fn keys_are_written_read_scanned_and_deleted() {
@@ -161,4 +161,62 @@ fn output_that_is_lost_is_no_success() {
         let (_, unread) = std::io::pipe().unwrap();
         assert!(run(unread.into()).status.success(), "{line}");
     }
+}
+
+/// With a byte order mark, as Windows PowerShell's `>` saves it.
+pub fn in_utf16(text: &str, order: fn(u16) -> [u8; 2]) -> Vec<u8> {
+    [0xFEFF].into_iter().chain(text.encode_utf16()).flat_map(order).collect()
+}
+
+fn run_steps(dev: &Dev, steps: impl AsRef<[u8]>) -> Ended {
+    let file = dev.folder().join("steps");
+    std::fs::write(&file, steps).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tessera"));
+    command.args(["txn", "--addr", &dev.address()]).stdin(std::fs::File::open(file).unwrap());
+    let ended = command.output().unwrap();
+    let [stdout, stderr] = [ended.stdout, ended.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    Ended { code: ended.status.code(), stdout, stderr }
+}
+
+#[test]
+fn steps_mean_the_same_however_their_file_was_saved() {
+    let dev = Dev::start("--nodes 3");
+    let steps =
+        "# Rent\nput zoë 100\n\n  # for May\nadd zoë -30\nput note #ff0000\nappend note \\x20\\x23 a#b\n";
+    let windows = steps.replace('\n', "\r\n");
+    let utf16 = [u16::to_le_bytes, u16::to_be_bytes].map(|order| in_utf16(&windows, order));
+    for file in [steps.into(), format!("\u{feff}{windows}").into()].into_iter().chain(utf16) {
+        run_steps(&dev, file).succeeds();
+        assert_eq!(["get zoë", "get note"].map(|line| dev.run(line).succeeds()), ["70", "#ff0000 # a#b"]);
+        run_steps(&dev, "delete zoë\ndelete note").succeeds();
+    }
+}
+
+#[test]
+fn neither_a_later_step_nor_a_comment_becomes_part_of_a_value() {
+    let dev = Dev::start("--nodes 3");
+    dev.run("put alice 7").succeeds();
+    for steps in
+        ["put alice 100\radd alice -30\r", "# Rent\rput alice 100\r", "put bob 1\nappend alice 0\rget bob\n"]
+    {
+        run_steps(&dev, steps).fails(2, "carriage return (CR)");
+    }
+    for steps in ["put alice 100\radd alice -30", "put alice 100\nadd alice -30"] {
+        dev.spawn(["txn", steps]).wait().fails(2, "a step is one line");
+    }
+    for step in [
+        "put alice 100 # rent",
+        "put alice 100\t#rent",
+        "put alice 100# rent",
+        "put alice # none",
+        "put alice #",
+        "append alice 0 #",
+        "if alice = 7 # still",
+    ] {
+        run_steps(&dev, format!("put bob 1\n{step}\n")).fails(2, "a comment needs a line of its own");
+        dev.spawn(["txn", step]).wait().fails(2, r"write it as \x23");
+    }
+    run_steps(&dev, "add alice 1 # rent").fails(2, "line 1, 'add alice 1 # rent'");
+    run_steps(&dev, b"put alice zo\xeb").fails(2, "not text in UTF-8");
+    assert_eq!(dev.run("scan").succeeds(), "alice  7");
 }

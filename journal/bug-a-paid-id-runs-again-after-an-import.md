@@ -1,7 +1,7 @@
 # A paid id can run again after an import
 
-This is still open. The design of the import admitted it, and `a-paid-id-of-a-fast-clock-runs-again-after-an-import.py`
-shows it. It takes a client whose clock is ahead, and an operator who does not wait that out as the manual says.
+[Imports now bring their outcomes](outcomes-in-imports.md), which closes this. The design of the import admitted it, and `a-paid-id-of-a-fast-clock-runs-again-after-an-import.py`
+showed it. It takes a client whose clock is ahead, and an operator who does not wait that out as the manual says.
 
 **Cause.** A cluster takes ids up to an hour ahead. An import has no outcomes, so the new cluster counts only the ids from
 before the import as expired. Once its time has come, a paid id from ahead looks exactly like a new one.

@@ -65,7 +65,7 @@ def test_across_100_kills_the_feed_brings_the_first_export_to_the_last(
     with load(three) as receipts, ThreadPoolExecutor(PARTS + 1) as threads:
         eventually(lambda: len(receipts) > 100)
         (tmp_path / "rows").write_text(archived.export(first := archived.now()))
-        run(*MIRROR, "load", tmp_path / "rows", f"--at={first}", f"--parts={PARTS}")
+        run(*MIRROR, "load", tmp_path / "rows", f"--parts={PARTS}")
         list(threads.map(kill_at_work, range(KILLS)))
     last = archived.now()
     for part in range(PARTS):
@@ -74,7 +74,9 @@ def test_across_100_kills_the_feed_brings_the_first_export_to_the_last(
 
     exported = map(json.loads, archived.export(last).splitlines())
     rows = [
-        (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"])) for row in exported
+        (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"]))
+        for row in exported
+        if "key" in row
     ]
     assert database.execute("SELECT * FROM tessera_rows ORDER BY key").fetchall() == rows
     assert sum(state(part)[0] for part in range(PARTS)) == len(archived.transactions(first, last)) > KILLS
@@ -169,14 +171,26 @@ def test_what_a_failed_export_leaves_is_not_loaded(
     for name, value in stack.enter_context(postgres(archived.spare_port)).items():
         monkeypatch.setenv(name, value)
     database = stack.enter_context(psycopg.connect(autocommit=True))
+    empty = archived.export(archived.now())
     client.put("a", "1")
-    rows.write_text(whole := archived.export(at := archived.now()))
-    run(*MIRROR, "load", rows, f"--at={at}")
-    for left in whole.rstrip().removesuffix("}"), "":
-        rows.write_text(left)
-        assert subprocess.run([*MIRROR, "load", str(rows), f"--at={at + 1}"]).returncode == 1
-        assert database.execute("SELECT key, resolved FROM tessera_rows, tessera_parts").fetchall() == [
-            (b"a", at)
-        ]
-    run(*MIRROR, "load", rows, f"--at={at}", "--allow-empty")
-    assert database.execute("SELECT key FROM tessera_rows").fetchall() == []
+    client.put("b", "2")
+    header, a, b, trailer = archived.export(at := archived.now()).splitlines()
+
+    def load(*lines: str, flags: tuple[str, ...] = ()) -> tuple[int, list[Any]]:
+        rows.write_text("\n".join(lines))
+        code = subprocess.run([*MIRROR, "load", str(rows), *flags]).returncode
+        return code, database.execute(
+            "SELECT key, resolved FROM tessera_rows, tessera_parts ORDER BY 1"
+        ).fetchall()
+
+    loaded = [(b"a", at), (b"b", at)]
+    assert load(header, trailer, b, a) == (0, loaded)
+    changed = json.dumps(json.loads(b) | {"value": "Mw=="})
+    for left in [], [header], [header, a], [header, a, b[:-1]], [header, a, b], [header, a, changed, trailer]:
+        for flags in (), (f"--at={at}",):
+            assert load(*left, flags=flags) == (1, loaded)
+    assert load(header, a, b, trailer, flags=(f"--at={at + 1}",)) == (1, loaded)
+    assert load(empty, header, a, b, trailer) == (1, loaded)
+    assert load(a) == (1, loaded)
+    assert load(a, flags=(f"--at={at + 1}",)) == (0, [(b"a", at + 1)])
+    assert load(empty) == (0, [])

@@ -5289,6 +5289,170 @@ func (x *CompareResponse) GetReplicas() []*ComparedReplica {
 	return nil
 }
 
+type ListOutcomesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOutcomesRequest) Reset() {
+	*x = ListOutcomesRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOutcomesRequest) ProtoMessage() {}
+
+func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
+func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *ListOutcomesRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ListOutcomesRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type ListOutcomesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           []byte                 `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	Outcomes      []*ListedOutcome       `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOutcomesResponse) Reset() {
+	*x = ListOutcomesResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOutcomesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOutcomesResponse) ProtoMessage() {}
+
+func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
+func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *ListOutcomesResponse) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ListOutcomesResponse) GetOutcomes() []*ListedOutcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+type ListedOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HomeKey       []byte                 `protobuf:"bytes,1,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
+	Uuid          []byte                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Record        []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedOutcome) Reset() {
+	*x = ListedOutcome{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedOutcome) ProtoMessage() {}
+
+func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedOutcome.ProtoReflect.Descriptor instead.
+func (*ListedOutcome) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *ListedOutcome) GetHomeKey() []byte {
+	if x != nil {
+		return x.HomeKey
+	}
+	return nil
+}
+
+func (x *ListedOutcome) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
+	}
+	return nil
+}
+
+func (x *ListedOutcome) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type ComparedReplica struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Node            uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -5302,7 +5466,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5478,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5491,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -5375,7 +5539,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5551,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5427,7 +5591,7 @@ type RequestTrace_Span struct {
 
 func (x *RequestTrace_Span) Reset() {
 	*x = RequestTrace_Span{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +5603,7 @@ func (x *RequestTrace_Span) String() string {
 func (*RequestTrace_Span) ProtoMessage() {}
 
 func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5644,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5656,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5541,7 +5705,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5717,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6031,7 +6195,17 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x0fCompareResponse\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x127\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1b.tessera.v1.ComparedReplicaR\breplicas\"\xe5\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1b.tessera.v1.ComparedReplicaR\breplicas\"=\n" +
+	"\x13ListOutcomesRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"_\n" +
+	"\x14ListOutcomesResponse\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\fR\x03end\x125\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x19.tessera.v1.ListedOutcomeR\boutcomes\"V\n" +
+	"\rListedOutcome\x12\x19\n" +
+	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x12\n" +
+	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"\xe5\x01\n" +
 	"\x0fComparedReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
 	"\afinding\x18\x02 \x01(\x0e2\x13.tessera.v1.FindingR\afinding\x12)\n" +
@@ -6066,8 +6240,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xc5\n" +
-	"\n" +
+	"\x10FINDING_DISPUTED\x10\x042\x98\v\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -6082,6 +6255,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\aConfirm\x12\x1a.tessera.v1.ConfirmRequest\x1a\x1b.tessera.v1.ConfirmResponse\x12E\n" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
 	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12Q\n" +
+	"\fListOutcomes\x12\x1f.tessera.v1.ListOutcomesRequest\x1a .tessera.v1.ListOutcomesResponse\x12Q\n" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
 	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12K\n" +
 	"\n" +
@@ -6109,7 +6283,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),            // 0: tessera.v1.DisputeState
 	(Condition)(0),               // 1: tessera.v1.Condition
@@ -6187,25 +6361,28 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*ChangeResponse)(nil),       // 73: tessera.v1.ChangeResponse
 	(*CompareRequest)(nil),       // 74: tessera.v1.CompareRequest
 	(*CompareResponse)(nil),      // 75: tessera.v1.CompareResponse
-	(*ComparedReplica)(nil),      // 76: tessera.v1.ComparedReplica
-	nil,                          // 77: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 78: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 79: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 80: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Span)(nil),    // 81: tessera.v1.RequestTrace.Span
-	(*RequestTrace_Attempt)(nil), // 82: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 83: tessera.v1.RequestTrace.Event
+	(*ListOutcomesRequest)(nil),  // 76: tessera.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil), // 77: tessera.v1.ListOutcomesResponse
+	(*ListedOutcome)(nil),        // 78: tessera.v1.ListedOutcome
+	(*ComparedReplica)(nil),      // 79: tessera.v1.ComparedReplica
+	nil,                          // 80: tessera.v1.ReportResponse.CountersEntry
+	nil,                          // 81: tessera.v1.ReportResponse.AnswersEntry
+	nil,                          // 82: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),      // 83: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),    // 84: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil), // 85: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),   // 86: tessera.v1.RequestTrace.Event
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	13, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	14, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	77, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	80, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	23, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	24, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	78, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	81, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	20, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	79, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	82, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	19, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	21, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	22, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -6215,11 +6392,11 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	25, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
 	0,  // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	30, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	80, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	83, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	33, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	34, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	82, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	81, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	85, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	84, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
 	34, // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	34, // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
 	2,  // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
@@ -6245,56 +6422,59 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	65, // 45: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
 	64, // 46: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
 	63, // 47: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	76, // 48: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	3,  // 49: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	83, // 50: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	7,  // 51: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	9,  // 52: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	11, // 53: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	15, // 54: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	17, // 55: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	28, // 56: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	31, // 57: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	35, // 58: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	37, // 59: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
-	41, // 60: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	60, // 61: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	62, // 62: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	74, // 63: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	46, // 64: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	48, // 65: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	50, // 66: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	52, // 67: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	55, // 68: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	57, // 69: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	44, // 70: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	4,  // 71: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	8,  // 72: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	10, // 73: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	12, // 74: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	16, // 75: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	18, // 76: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	29, // 77: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	32, // 78: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	36, // 79: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	38, // 80: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	73, // 81: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	61, // 82: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	67, // 83: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	75, // 84: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	47, // 85: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	49, // 86: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	51, // 87: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	53, // 88: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	56, // 89: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	59, // 90: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	45, // 91: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	5,  // 92: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	72, // [72:93] is the sub-list for method output_type
-	51, // [51:72] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	79, // 48: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	78, // 49: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
+	3,  // 50: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	86, // 51: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	7,  // 52: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	9,  // 53: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	11, // 54: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	15, // 55: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	17, // 56: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	28, // 57: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	31, // 58: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	35, // 59: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	37, // 60: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
+	41, // 61: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	60, // 62: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	62, // 63: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	74, // 64: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	76, // 65: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	46, // 66: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	48, // 67: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	50, // 68: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	52, // 69: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	55, // 70: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	57, // 71: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	44, // 72: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	4,  // 73: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	8,  // 74: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	10, // 75: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	12, // 76: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	16, // 77: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	18, // 78: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	29, // 79: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	32, // 80: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	36, // 81: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	38, // 82: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	73, // 83: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	61, // 84: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	67, // 85: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	75, // 86: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	77, // 87: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	47, // 88: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	49, // 89: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	51, // 90: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	53, // 91: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	56, // 92: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	59, // 93: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	45, // 94: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	5,  // 95: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	74, // [74:96] is the sub-list for method output_type
+	52, // [52:74] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -6340,15 +6520,15 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_KeepRows)(nil),
 	}
 	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[72].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[79].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[75].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   80,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -32,6 +32,7 @@ const (
 	Admin_Confirm_FullMethodName      = "/tessera.v1.Admin/Confirm"
 	Admin_Overrule_FullMethodName     = "/tessera.v1.Admin/Overrule"
 	Admin_Compare_FullMethodName      = "/tessera.v1.Admin/Compare"
+	Admin_ListOutcomes_FullMethodName = "/tessera.v1.Admin/ListOutcomes"
 	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
 	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
 	Admin_ConfirmCut_FullMethodName   = "/tessera.v1.Admin/ConfirmCut"
@@ -58,6 +59,7 @@ type AdminClient interface {
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*CompareResponse, error)
+	ListOutcomes(ctx context.Context, in *ListOutcomesRequest, opts ...grpc.CallOption) (*ListOutcomesResponse, error)
 	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
 	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
 	ConfirmCut(ctx context.Context, in *ConfirmCutRequest, opts ...grpc.CallOption) (*ConfirmCutResponse, error)
@@ -205,6 +207,16 @@ func (c *adminClient) Compare(ctx context.Context, in *CompareRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) ListOutcomes(ctx context.Context, in *ListOutcomesRequest, opts ...grpc.CallOption) (*ListOutcomesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListOutcomesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListOutcomes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeArchiveResponse)
@@ -292,6 +304,7 @@ type AdminServer interface {
 	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+	ListOutcomes(context.Context, *ListOutcomesRequest) (*ListOutcomesResponse, error)
 	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
 	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
 	ConfirmCut(context.Context, *ConfirmCutRequest) (*ConfirmCutResponse, error)
@@ -347,6 +360,9 @@ func (UnimplementedAdminServer) Overrule(context.Context, *OverruleRequest) (*Ov
 }
 func (UnimplementedAdminServer) Compare(context.Context, *CompareRequest) (*CompareResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Compare not implemented")
+}
+func (UnimplementedAdminServer) ListOutcomes(context.Context, *ListOutcomesRequest) (*ListOutcomesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOutcomes not implemented")
 }
 func (UnimplementedAdminServer) ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeArchive not implemented")
@@ -624,6 +640,24 @@ func _Admin_Compare_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOutcomesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListOutcomes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListOutcomes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListOutcomes(ctx, req.(*ListOutcomesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ProbeArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ProbeArchiveRequest)
 	if err := dec(in); err != nil {
@@ -808,6 +842,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Compare",
 			Handler:    _Admin_Compare_Handler,
+		},
+		{
+			MethodName: "ListOutcomes",
+			Handler:    _Admin_ListOutcomes_Handler,
 		},
 		{
 			MethodName: "ProbeArchive",

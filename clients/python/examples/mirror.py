@@ -2,8 +2,8 @@
 
     pip install 'psycopg[binary]'
     export PGHOST=... PGDATABASE=... TESSERA_FEED=127.0.0.1:7400
-    tessera export --from URL --at TIME > rows.jsonl
-    python mirror.py load rows.jsonl --at TIME --parts 2
+    tessera export --from URL --out rows.jsonl
+    python mirror.py load rows.jsonl --parts 2
     python mirror.py follow --part 0 & python mirror.py follow --part 1
 
 A batch's rows and its cursor are one PostgreSQL transaction, so a follower can be killed at any moment, or run twice.
@@ -17,6 +17,8 @@ import os
 import re
 import sys
 from base64 import b64decode
+from collections.abc import Iterable, Iterator
+from hashlib import sha256
 from pathlib import Path
 
 from psycopg import Connection, Error, connect
@@ -72,20 +74,48 @@ def exists(database: Connection, name: str) -> bool:
     return bool(database.execute("SELECT 1 WHERE to_regclass(%s) IS NOT NULL", (name,)).rowcount)
 
 
-def load(database: Connection, export: Path, at: int, parts: int, allow_empty: bool = False) -> None:
-    with database.transaction(), export.open() as lines:
+class Export:
+    """Its rows, which end in an exit unless the lines are whole exports of one time, or rows alone at a given time."""
+
+    def __init__(self, lines: Iterable[str], at: int | None) -> None:
+        self.lines, self.times = lines, set() if at is None else {at}
+
+    def __iter__(self) -> Iterator[tuple[bytes, bytes, bytes]]:
+        headers = trailers = rows = promised_rows = unexplained_hash = 0
+        for line in map(json.loads, filter(str.strip, self.lines)):
+            if "key" in line:
+                key, value = b64decode(line["key"]), b64decode(line["value"])
+                version = bytes.fromhex(line["version"])
+                digest = sha256(len(key).to_bytes(4, "big") + key + version + value).digest()
+                rows, unexplained_hash = rows + 1, unexplained_hash + int.from_bytes(digest[:16], "big")
+                yield key, value, version
+            elif header := line.get("export"):
+                headers += 1
+                self.times.add(int(header["at"]))
+            elif trailer := line.get("export_end"):
+                trailers, promised_rows = trailers + 1, promised_rows + trailer["rows"]
+                unexplained_hash -= int(trailer["hash"], 16)
+            elif "outcome" not in line:
+                sys.exit(f"this is no line of an export: {line}")
+        if headers != trailers or not (headers or rows):
+            sys.exit("the export has failed, or was cut short")
+        if headers and (rows != promised_rows or unexplained_hash % 2**128):
+            sys.exit(f"the {rows} rows are not the {promised_rows} that were exported")
+        if len(self.times) != 1:
+            sys.exit(f"the headers and --at must name one time, but name {sorted(self.times) or 'none'}")
+
+
+def load(database: Connection, path: Path, at: int | None, parts: int) -> None:
+    with database.transaction(), path.open(encoding="utf-8-sig") as lines:
         if not exists(database, "tessera_versions"):
             database.execute(f"{SCHEMA}; {ALLOW_LONG_KEYS}")
         database.execute("DELETE FROM tessera_parts; DELETE FROM tessera_versions")
+        export = Export(lines, at)
         with database.cursor().copy("COPY tessera_versions FROM STDIN") as copy:
-            for row in map(json.loads, lines):
-                copy.write_row(
-                    (b64decode(row["key"]), b64decode(row["value"]), bytes.fromhex(row["version"]))
-                )
-        if not allow_empty and not database.execute("SELECT 1 FROM tessera_versions LIMIT 1").rowcount:
-            sys.exit(f"{export} has no rows, as after a failed export; if it succeeded, give --allow-empty")
+            for row in export:
+                copy.write_row(row)
         for part in range(parts):
-            database.execute("INSERT INTO tessera_parts VALUES (%s, %s, %s)", (part, parts, at))
+            database.execute("INSERT INTO tessera_parts VALUES (%s, %s, %s)", (part, parts, *export.times))
 
 
 def apply(database: Connection, part: int, cursor: str, batch: FeedBatch) -> bool:
@@ -138,11 +168,8 @@ def main() -> None:
     commands = parser.add_subparsers(dest="command", required=True)
     loading, following = commands.add_parser("load"), commands.add_parser("follow")
     loading.add_argument("export", type=Path)
-    loading.add_argument("--at", type=int, required=True, help="the export's time, in nanoseconds")
+    loading.add_argument("--at", type=int, help="the time of rows without a header, in nanoseconds")
     loading.add_argument("--parts", type=int, default=1, help="how many followers will share the work")
-    loading.add_argument(
-        "--allow-empty", action="store_true", help="the export succeeded, even if it has no rows"
-    )
     following.add_argument("--part", type=int, default=0)
     following.add_argument(
         "--prefix", action="append", type=unescape, default=[], help="as the export had it"
@@ -153,7 +180,7 @@ def main() -> None:
         while True:
             try:
                 if options.command == "load":
-                    return load(database, options.export, options.at, options.parts, options.allow_empty)
+                    return load(database, options.export, options.at, options.parts)
                 follow(database, options.part, options.prefix)
             except ProgramLimitExceeded as error:
                 if has_converted:

@@ -1,16 +1,22 @@
 //! Sorts rows from elsewhere into a new archive, whose one base is the cut just above their versions.
 //!
-//! The cluster's id is a hash of the rows and the settings, so an import that is run again finds the parts that it had stored, and no other lands on top of it.
+//! The cluster's id is a hash of the rows, the outcomes and the settings, so an import that is run again finds the parts that it had stored, and no other lands on top of it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use rangemap::RangeSet;
-use tessera_model::{Cell, CellView, ClusterId, Epoch, Key, NodeId, Row, Span, Timestamp, Uuid, Version};
+use tessera_model::{
+    AttemptId, Cell, CellView, ClusterId, Epoch, IncarnationId, Key, NodeId, RequestId, Row, Span, Timestamp,
+    Uuid, Version,
+};
 
+use crate::error::require;
 use crate::format::block::{Digest, WriteView};
+use crate::format::head::{Part, Stored};
 use crate::format::name;
-use crate::read::sort::Sorter;
+use crate::read::sort::{Sorted, Sorter};
 use crate::{
     Archive, Error, NoteKind, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of,
 };
@@ -19,12 +25,16 @@ use crate::{
 const PART_BYTES: u64 = 32 << 20;
 /// No node has this number.
 const WRITER: NodeId = NodeId(0);
+/// An import has no map. Its parts name this epoch, and not 0, if it has the outcome of every id from their horizon on.
+const HAS_OUTCOMES: Epoch = Epoch(1);
 
 pub struct Import {
     options: Arc<Options>,
     sorter: Sorter,
+    outcomes: Sorter,
+    outcomes_since: Option<Timestamp>,
     digest: Digest,
-    newest: Timestamp,
+    at: Timestamp,
     /// The last key, while all have come in order, as an export's do. None can then be a repeat.
     ascending: Option<Vec<u8>>,
     settings: Option<(u64, Vec<u8>)>,
@@ -37,13 +47,21 @@ fn key_and_line(write: &Write) -> (&Key, u64) {
 }
 
 impl Import {
+    /// For a row that has never been in a cluster.
+    pub const FIRST_VERSION: Version = Version {
+        at: Timestamp(1),
+        attempt: AttemptId { time: Timestamp(0), coordinator: NodeId(0), incarnation: IncarnationId(0) },
+    };
+
     pub fn new(options: Options) -> Self {
         let options = Arc::new(options);
         Self {
             sorter: Sorter::new(options.clone()),
+            outcomes: Sorter::new(options.clone()),
+            outcomes_since: None,
             options,
             digest: Digest::default(),
-            newest: Timestamp(0),
+            at: Timestamp(1),
             ascending: Some(Vec::new()),
             settings: None,
         }
@@ -53,7 +71,7 @@ impl Import {
     pub fn push(&mut self, line: u64, key: &[u8], value: &[u8], version: Version) -> Result<()> {
         let write = WriteView { version, cell: CellView::Value(key), value: Some(value) };
         self.digest.add(write);
-        self.newest = self.newest.max(version.at);
+        self.reach(version.at.next());
         match &mut self.ascending {
             Some(last) if last[..] < *key => key.clone_into(last),
             _ => self.ascending = None,
@@ -62,12 +80,35 @@ impl Import {
             .push(WriteView { cell: CellView::Outcome(key, Uuid(u128::from(line).to_be_bytes())), ..write })
     }
 
+    /// Takes outcomes in any order, and repeats too.
+    pub fn push_outcome(&mut self, id: &RequestId, record: &[u8]) -> Result<()> {
+        let cell = CellView::Outcome(&id.home, id.uuid);
+        let write = WriteView { version: Version::default(), cell, value: Some(record) };
+        require(write.is_loadable(self.options.is_outcome), "an outcome cannot be decoded")?;
+        self.digest.add(write);
+        self.outcomes.push(write)
+    }
+
+    /// Says that it is given the outcome of every id from this time on.
+    pub fn has_outcomes_since(&mut self, since: Timestamp) {
+        self.outcomes_since = Some(since);
+    }
+
+    pub fn has_outcomes(&self) -> bool {
+        self.outcomes_since.is_some()
+    }
+
+    /// The cut is at this time or later.
+    pub fn reach(&mut self, at: Timestamp) {
+        self.at = self.at.max(at);
+    }
+
     /// The number and content of a note of settings. It is stored first, so that no row can be restored without it.
     pub fn set_settings(&mut self, number: u64, content: Vec<u8>) {
         self.settings = Some((number, content));
     }
 
-    /// Returns the time of the cut. It has no outcomes, so ids from before `now` count as expired in it.
+    /// Returns the time of the cut. Without its outcomes, ids from before `now` count as expired in it.
     /// Nothing is stored if a key came twice. `progress` is told of each row that is written.
     pub fn finish(self, url: &str, now: Timestamp, mut progress: impl FnMut()) -> Result<Timestamp> {
         let mut rows = self.sorter.finish()?;
@@ -78,40 +119,29 @@ impl Import {
             })?;
         }
         let settings = self.settings.as_ref().map_or(0, |(_, content)| name::hash(content));
-        let cluster = ClusterId((self.digest.sum as u64 ^ settings as u64) | 1);
+        let epoch = self.outcomes_since.map_or(Epoch(0), |_| HAS_OUTCOMES);
+        let cluster = ClusterId((self.digest.sum as u64 ^ settings as u64 ^ epoch.0 << 1) | 1);
         let archive = Archive::create(url, cluster, (*self.options).clone())?;
         if let Some((number, content)) = &self.settings {
             archive.put_note(NoteKind::Settings, *number, content)?;
         }
-        let at = self.newest.next();
-        let begin =
-            |start| archive.part_writer(Origin { writer: WRITER, epoch: Epoch(0), map_hash: 0 }, start, at);
-        let seal = |part: PartWriter, cell| {
-            part.finish(PartEnd { cell, to: at, resumed: Timestamp(0), horizon: now })
-        };
+        let (at, horizon) = (self.at, self.outcomes_since.unwrap_or(now));
         let [mut values, outcomes] = cells_of(&Span::data());
-        let stored = RangeSet::from_iter(archive.parts(at, &mut Err)?.iter().map(|part| part.cells.clone()));
+        let stored = RangeSet::from_iter(
+            archive.parts(at, &mut Err)?.iter().filter(|part| part.to == at).map(|part| part.cells.clone()),
+        );
         if let Some(done) = stored.get(&values.start) {
             values.start = done.end.clone();
         }
-        let (mut part, mut upload) = (begin(values.start.clone()), Upload(None));
-        while let Some(write) = rows.next_if(|_| true)? {
-            let cell = Cell::Value(key_and_line(&write).0.clone());
-            if part.bytes() >= PART_BYTES {
-                let full = std::mem::replace(&mut part, begin(cell.clone()));
-                upload.begin(&archive, seal(full, cell.clone())?)?;
-            }
-            if cell >= values.start {
-                part.push(cell, &Row { value: write.value.unwrap_or_default(), version: write.version })?;
-            }
+        let origin = Origin { writer: WRITER, epoch, map_hash: 0 };
+        let mut base = Base { archive, origin, at, horizon, upload: Upload(None) };
+        base.store(values, rows, |write| {
             progress();
-        }
-        if !values.is_empty() {
-            upload.begin(&archive, seal(part, values.end)?)?;
-        }
-        // Nothing can be restored until this is there.
-        upload.begin(&archive, seal(begin(outcomes.start), outcomes.end)?)?;
-        upload.wait().map(|()| at)
+            Cell::Value(key_and_line(write).0.clone())
+        })?;
+        // Nothing can be restored until the last of these is there.
+        base.store(outcomes, self.outcomes.finish()?, |write| write.cell.clone())?;
+        base.upload.wait().map(|()| at)
     }
 }
 
@@ -120,6 +150,53 @@ impl Archive {
     pub fn is_import(&self) -> Result<bool> {
         let listed = self.wait(self.bucket.list(name::BASES, "0"))?;
         Ok(listed.iter().filter_map(|it| name::parse(&it.name)).any(|name| name.writer == Some(WRITER)))
+    }
+
+    /// Whether it is an import that was not given its outcomes.
+    pub fn lacks_outcomes(&self) -> Result<bool> {
+        let lacks = |part: &Arc<Stored<Part>>| part.object.origin.epoch != HAS_OUTCOMES;
+        Ok(self.is_import()? && self.parts(Timestamp::MAX, &mut Err)?.iter().any(lacks))
+    }
+}
+
+/// The base that an import writes.
+struct Base {
+    archive: Archive,
+    origin: Origin,
+    at: Timestamp,
+    horizon: Timestamp,
+    upload: Upload,
+}
+
+impl Base {
+    /// Stores those of the writes that are in the cells.
+    fn store(
+        &mut self,
+        cells: Range<Cell>,
+        mut writes: Sorted,
+        mut cell_of: impl FnMut(&Write) -> Cell,
+    ) -> Result<()> {
+        let mut part = self.begin(cells.start.clone());
+        while let Some(write) = writes.next_if(|_| true)? {
+            let cell = cell_of(&write);
+            if part.bytes() >= PART_BYTES {
+                let full = std::mem::replace(&mut part, self.begin(cell.clone()));
+                self.end(full, cell.clone())?;
+            }
+            if cell >= cells.start {
+                part.push(cell, &Row { value: write.value.unwrap_or_default(), version: write.version })?;
+            }
+        }
+        if cells.is_empty() { Ok(()) } else { self.end(part, cells.end) }
+    }
+
+    fn begin(&self, start: Cell) -> PartWriter {
+        self.archive.part_writer(self.origin, start, self.at)
+    }
+
+    fn end(&mut self, part: PartWriter, cell: Cell) -> Result<()> {
+        let end = PartEnd { cell, to: self.at, resumed: Timestamp(0), horizon: self.horizon };
+        self.upload.begin(&self.archive, part.finish(end)?)
     }
 }
 

@@ -68,6 +68,7 @@ impl Rule {
             "Purge" => Self::Action(One, |it| Ok(purge::describe(&Message::decode(it)?))),
             "ProbeArchive" => Self::Action(One, |it| Ok(archive::describe_probe(Message::decode(it)?))),
             "Compare" => Self::Action(Many, |_| Ok("check".into())),
+            "ListOutcomes" => Self::Action(Many, |_| Ok("import --from-cluster".into())),
             "CutNow" => Self::Action(One, |_| Ok("backup now".into())),
             "WriteBase" => Self::Action(Many, |_| Ok("backup now --base".into())),
             "ConfirmCut" => Self::Action(One, |_| Ok("the check of a cut in the archive".into())),

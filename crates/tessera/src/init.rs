@@ -51,8 +51,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let nodes: Vec<_> = map.members().map(|member| &member.profile.name).collect();
     let mut founded = json!({"cluster": cluster, "epoch": map.epoch(), "nodes": nodes, "ranges": ranges});
     map.restored().inspect(|cut| founded["at"] = cut.at.to_string().into());
-    let cut =
-        map.restored().map(|cut| format!(", restored at {} ({})", cut.at, crate::backup::time::show(cut.at)));
+    let cut = map.restored().map(|cut| format!(", restored at {}", crate::backup::time::with_date(cut.at)));
     let cut = cut.unwrap_or_default();
     common.print(
         founded,

@@ -3,6 +3,7 @@
 //! The command cuts the keys into `ranges`, stores a plan for each in the archive, and has the founders `load` theirs.
 //! Only then is the cluster founded. The command keeps nothing, so running it again resumes.
 
+pub mod expiry;
 mod load;
 mod ranges;
 
@@ -15,12 +16,13 @@ use tessera_map::{Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
 use tessera_node::{ArchivedSettings, LoadError};
 
+use self::expiry::{Expiry, FORCE};
 use crate::backup::{Access, Counts, newest, time};
 use crate::certificate;
 use crate::cluster::Cluster;
 use crate::exit::Exit;
 use crate::founding::CLOCK_TOLERANCE;
-use crate::output::{note, roughly};
+use crate::output::note;
 use crate::roll_call::Answer;
 
 #[derive(clap::Args)]
@@ -37,6 +39,12 @@ pub struct Args {
     /// Without it, the command refuses an archive that has later writes than it can restore.
     #[arg(long, value_name = "TIME", value_parser = time::parse, requires = "restore")]
     at: Option<Timestamp>,
+    /// Take writes at once, though the archive may lack the outcomes of ids that are still ahead of the clock
+    ///
+    /// Such an id then runs again if its client resends it.
+    // Off by default, since it can pay twice. See journal/outcomes-in-imports.md.
+    #[arg(long, requires = "restore")]
+    force: bool,
     #[command(flatten)]
     access: Access,
 }
@@ -49,11 +57,13 @@ pub struct Restore {
     /// An import of lines has none. Of an import from a cluster, only the removed and revoked names count.
     archived: Option<ArchivedSettings>,
     is_import: bool,
+    lacks_outcomes: bool,
+    force: bool,
 }
 
 impl Args {
     pub async fn open(self) -> Result<Option<Restore>> {
-        let Self { restore: Some(url), at: chosen, access } = self else { return Ok(None) };
+        let Self { restore: Some(url), at: chosen, force, access } = self else { return Ok(None) };
         let url = url.parse::<Location>()?.to_string();
         let open = Counts::show(move |counts| {
             let archive = counts.watch(Archive::open(&url, access.options())?).clone();
@@ -63,7 +73,8 @@ impl Args {
             if archived.is_none() || is_import {
                 note("the archive has no settings, as after an import, so the cluster gets the usual ones");
             }
-            Ok(Some(Restore { url, archive, at, archived, is_import }))
+            let lacks_outcomes = archive.lacks_outcomes()?;
+            Ok(Some(Restore { url, archive, at, archived, is_import, lacks_outcomes, force }))
         });
         open.await
     }
@@ -121,7 +132,7 @@ impl Restore {
     /// Where ranges begin, on so many nodes. Empty if the archive suggests nothing.
     pub async fn boundaries(&self, nodes: usize, settings: &Settings) -> Result<BTreeSet<Key>> {
         let (at, range_bytes_max) = (self.at, settings.autopilot.range_max.bytes);
-        note(format_args!("restoring at {at} ({}, {} ago)", time::show(at), roughly(time::age(at))));
+        note(format_args!("restoring at {}", time::with_age(at)));
         self.read(move |archive| {
             Ok(ranges::boundaries(archive.sizes(at)?, archive.range_starts(at)?, nodes, range_bytes_max))
         })
@@ -176,17 +187,15 @@ impl Restore {
         let at = self.at;
         let plans = self.read(move |archive| despite_deletions(|| archive.plan(&spans, at)));
         let plans = plans.await?;
-        // An import's horizon is the time on its machine, which may have been behind that of the last payments.
-        // Versions that are further ahead than the founders' clocks can be come from a jump, and would expire all new ids.
-        let imported = (self.is_import && at <= time::now() + CLOCK_TOLERANCE).then_some(at);
-        let horizon = plans.iter().map(|plan| plan.horizon).chain(imported).max().unwrap_or_default();
+        let archived = plans.iter().map(|plan| plan.horizon).max().unwrap_or_default();
+        let expiry = Expiry { at, archived, lacks_outcomes: self.lacks_outcomes };
+        let horizon = expiry.horizon(time::now(), self.force)?;
         if horizon > time::now() + CLOCK_TOLERANCE {
-            return Err(Exit::Refused.because(format!(
-                "the cluster would refuse every request id until {}, by the clock of whoever wrote {}; \
-                 set this machine's clock if that is wrong, or import the rows anew",
-                time::show(horizon),
-                self.url
-            )));
+            note(format_args!(
+                "warning: the cluster will take no write until {}, since earlier ids may have been paid and their \
+                 outcomes are missing. To write sooner, restore with {FORCE}",
+                time::show(horizon)
+            ));
         }
         Ok((Restored { source: self.archive.cluster(), at, horizon }, plans))
     }

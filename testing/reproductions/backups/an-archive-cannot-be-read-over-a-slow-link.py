@@ -34,5 +34,5 @@ if CONTROL:
     os.environ["AWS_TIMEOUT"] = "600s"
 exported = run("export", "--from", URL, timeout=120)
 print(exported.stderr.splitlines()[-1])
-rows = len(exported.stdout.splitlines())
+rows = exported.stdout.count('{"key"')
 end(int(rows < ROWS), f"the export ends with {exported.returncode}, after {rows} of {ROWS} rows")

@@ -45,7 +45,7 @@ for run in range(1, 151):
     ended = cluster.run("import", "--from-cluster", cluster.addresses, "--to", url)
     if ended.returncode == 0:
         lines = cluster.tessera("export", "--from", url).splitlines()
-        payouts = [key for line in lines if b"payout" in (key := b64decode(json.loads(line)["key"]))]
+        payouts = [key for line in lines if b"payout" in (key := b64decode(json.loads(line).get("key", "")))]
         end(int(len(payouts) != 1), f"import {run} succeeded, and has the payout under {payouts}")
     if "stop all writers" not in ended.stderr:
         end(2, ended.stderr)

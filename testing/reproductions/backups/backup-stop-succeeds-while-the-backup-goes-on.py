@@ -44,7 +44,7 @@ def story() -> tuple[bool, str]:
         time.sleep(3)
     finally:
         subprocess.run(["nft", "delete table cut"], check=True)
-    rows = cluster.run("export", "--from", cluster.archive).stdout.count("\n")
+    rows = cluster.run("export", "--from", cluster.archive).stdout.count('{"key"')
     words = f"`backup stop` ends with {stopped.returncode} ({stopped.stdout.strip()}), and {rows} later write reached the archive"
     return stopped.returncode != 0 or rows == 0, words
 

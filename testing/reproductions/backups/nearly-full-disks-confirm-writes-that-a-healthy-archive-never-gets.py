@@ -33,7 +33,7 @@ def story() -> tuple[bool, str]:
         time.sleep(0.02)
     need(confirmed > 500, f"only {confirmed} writes were taken")
     time.sleep(5)
-    exported = cluster.run("export", "--from", cluster.archive).stdout.count("\n")
+    exported = cluster.run("export", "--from", cluster.archive).stdout.count('{"key"')
     cluster.flags[-1] = "1GiB"
     for node in cluster.ports:
         cluster.stop(node)

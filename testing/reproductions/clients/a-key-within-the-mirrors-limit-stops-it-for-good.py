@@ -34,7 +34,7 @@ client, database, key = (
     b"k" + random.randbytes(length - 1),
 )
 (FOLDER / "rows").write_text(cluster.tessera("export", "--from", cluster.url, "--at", at := cluster.now()))
-subprocess.run([sys.executable, mirror, "load", FOLDER / "rows", f"--at={at}", "--allow-empty"], check=True)
+subprocess.run([sys.executable, mirror, "load", FOLDER / "rows", f"--at={at}"], check=True)
 client.put(key, "1"), client.delete(key), client.put("acct/alice", "100")
 
 

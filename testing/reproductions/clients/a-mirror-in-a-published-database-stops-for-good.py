@@ -24,7 +24,7 @@ cluster = Cluster()
 cluster.archive(), cluster.feed_server(7400), postgres()
 database = psycopg.connect(autocommit=True)
 (FOLDER / "rows").write_text(cluster.tessera("export", "--from", cluster.url, "--at", at := cluster.now()))
-subprocess.run([sys.executable, mirror, "load", FOLDER / "rows", f"--at={at}", "--allow-empty"], check=True)
+subprocess.run([sys.executable, mirror, "load", FOLDER / "rows", f"--at={at}"], check=True)
 if not CONTROL:
     database.execute("CREATE PUBLICATION warehouse FOR ALL TABLES")
 cluster.tessera("put", "acct/alice", "100")

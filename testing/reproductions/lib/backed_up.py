@@ -57,7 +57,7 @@ def must(done):
 
 
 def rows_of(export):
-    lines = map(json.loads, export.splitlines())
+    lines = (it for it in map(json.loads, export.splitlines()) if "key" in it)
     return {base64.b64decode(it["key"]): (base64.b64decode(it["value"]), it["version"]) for it in lines}
 
 

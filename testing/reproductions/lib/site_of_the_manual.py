@@ -171,7 +171,7 @@ def backup_now(*words):
 
 
 def rows_of(export):
-    lines = map(json.loads, export.splitlines())
+    lines = (it for it in map(json.loads, export.splitlines()) if "key" in it)
     return {
         base64.b64decode(it["key"]): (base64.b64decode(it["value"]), bytes.fromhex(it["version"]))
         for it in lines

@@ -5,16 +5,12 @@
 //! whether it is told.
 
 use std::iter;
-use std::time::Duration;
 
-use tessera_model::Failure;
+use tessera_model::{Failure, ID_LEAD_MAX};
 
 use crate::Body;
 use crate::context::clock::Clock;
 use crate::format::body::{Claim, Intent};
-
-/// How far ahead of the fastest clock a request id may be.
-const ID_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
 
 /// The request itself, or if its id is too far ahead, one that only recalls the id's outcome.
 pub(super) fn restrain(clock: &Clock, request: Body) -> Body {

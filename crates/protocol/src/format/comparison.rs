@@ -12,6 +12,8 @@ pub struct Comparison {
     pub span: Span,
     /// As the majority counts them.
     pub rows: usize,
+    /// Those rows, if they are outcomes and a majority agrees on them.
+    pub outcomes: Option<Vec<(Key, Row)>>,
     /// One for each voter.
     pub findings: Vec<(NodeId, Finding)>,
     /// One for each voter that differs.
@@ -86,7 +88,8 @@ impl Comparison {
             };
             Some((*node, Evidence { held: rows(*node).and_then(at), by_majority: agreed.and_then(at) }))
         });
-        Self { rows: agreed.map_or(0, <[_]>::len), evidence: evidence.collect(), findings, span }
+        let outcomes = agreed.filter(|_| span.is_listing()).map(<[_]>::to_vec);
+        Self { rows: agreed.map_or(0, <[_]>::len), outcomes, evidence: evidence.collect(), findings, span }
     }
 }
 

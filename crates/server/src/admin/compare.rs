@@ -1,20 +1,47 @@
-//! One page of `tessera check`.
+//! One page of `tessera check`, or of the outcomes that an import takes.
 
+use bytes::Bytes;
 use tessera_api::{Invalid, pb};
-use tessera_model::{Key, NodeId, Span, Value};
+use tessera_model::{Key, LISTING_PREFIX, NodeId, RequestId, Row, Span, Value};
 use tessera_node::Handle;
-use tessera_protocol::{Evidence, Finding};
+use tessera_protocol::{Comparison, Evidence, Finding};
 use tonic::Status;
 
-pub async fn page(node: &Handle, request: &pb::CompareRequest) -> Result<pb::CompareResponse, Status> {
-    let span = Span { start: Key::new(&request.start), end: Key::new(&request.end) };
+async fn compare(node: &Handle, start: &[u8], end: &[u8]) -> Result<Comparison, Status> {
+    let span = Span { start: Key::new(start), end: Key::new(end) };
     let all = Span { start: Span::data().start, end: Span::system().end };
     let span = span.intersect(&if span.is_listing() { all.listing() } else { all });
     if span.is_empty() {
         return Err(Invalid::new("end", "must be above the start").into());
     }
     let busy = || Status::unavailable("the node is not serving, or is comparing another page; ask again");
-    let comparison = node.compare(span).await.ok_or_else(busy)?;
+    node.compare(span).await.ok_or_else(busy)
+}
+
+pub async fn outcomes(
+    node: &Handle,
+    request: &pb::ListOutcomesRequest,
+) -> Result<pb::ListOutcomesResponse, Status> {
+    if !request.start.starts_with(LISTING_PREFIX) {
+        return Err(Invalid::new("start", "is no key under which outcomes are listed").into());
+    }
+    let Comparison { span, outcomes, .. } = compare(node, &request.start, &request.end).await?;
+    let rows =
+        outcomes.ok_or_else(|| Status::unavailable("no majority has agreed on the page; ask again"))?;
+    let listed = |(key, row): &(Key, Row)| {
+        let RequestId { home, uuid } = RequestId::listed_at(key)?;
+        let [home_key, uuid, record] = [&home[..], &uuid.0, &row.value].map(Bytes::copy_from_slice);
+        Some(pb::ListedOutcome { home_key, uuid, record })
+    };
+    let outcomes = rows.iter().map(listed).collect::<Option<_>>();
+    Ok(pb::ListOutcomesResponse {
+        end: span.end.to_vec().into(),
+        outcomes: outcomes.ok_or_else(|| Status::data_loss("an outcome's key is malformed"))?,
+    })
+}
+
+pub async fn page(node: &Handle, request: &pb::CompareRequest) -> Result<pb::CompareResponse, Status> {
+    let comparison = compare(node, &request.start, &request.end).await?;
     Ok(pb::CompareResponse {
         end: comparison.span.end.to_vec().into(),
         rows: comparison.rows as u64,

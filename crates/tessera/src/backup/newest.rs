@@ -38,7 +38,9 @@ pub fn newest(archive: &Archive) -> Result<Timestamp> {
         )),
         Beyond::Nothing => {}
     }
-    if is_closed {
+    if archive.is_import()? {
+        note("the archive is an import, and has all of its rows");
+    } else if is_closed {
         note(format_args!(
             "the archive was closed by `tessera backup stop`, and ends at {shown}; it lacks any later write"
         ));

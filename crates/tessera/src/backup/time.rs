@@ -2,7 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use tessera_archive::Import;
 use tessera_model::Timestamp;
+
+use crate::output::roughly;
 
 pub fn now() -> Timestamp {
     Timestamp(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -21,6 +24,24 @@ pub fn parse(text: &str) -> Result<Timestamp, &'static str> {
 /// For people. [`parse`] reads it back exactly.
 pub fn show(time: Timestamp) -> impl std::fmt::Display {
     humantime::format_rfc3339(UNIX_EPOCH + Duration::from_nanos(time.0))
+}
+
+/// The number, and then the date. The cut of an import without versions has none.
+pub fn with_date(time: Timestamp) -> String {
+    if is_a_date(time) { format!("{time} ({})", show(time)) } else { time.to_string() }
+}
+
+/// The same with its age.
+pub fn with_age(time: Timestamp) -> String {
+    if is_a_date(time) {
+        format!("{time} ({}, {} ago)", show(time), roughly(age(time)))
+    } else {
+        time.to_string()
+    }
+}
+
+fn is_a_date(time: Timestamp) -> bool {
+    time > Import::FIRST_VERSION.at.next()
 }
 
 #[cfg(test)]

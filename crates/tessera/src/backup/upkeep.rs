@@ -34,6 +34,9 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
     let windows: Vec<_> = windows.restorable.into_iter().map(|window| window.into_inner()).collect();
     let in_json = windows.iter().map(|(from, to)| json!({"from": from.to_string(), "to": to.to_string()}));
     let in_words = windows.iter().map(|&(from, to)| {
+        if from == to {
+            return format!("The cut at {} can be restored.", time::with_age(to));
+        }
         let age = roughly(time::age(to));
         format!("Any time from {} to {} ({age} ago) can be restored.", time::show(from), time::show(to))
     });

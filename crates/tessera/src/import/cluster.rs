@@ -15,6 +15,7 @@ use tessera_model::{ClusterId, Version};
 use tessera_node::ArchivedSettings;
 use tokio::runtime::Handle;
 
+use super::outcomes;
 use super::traffic::Requests;
 use crate::backup::Counts;
 use crate::certificate;
@@ -52,6 +53,10 @@ pub fn read(
             version[..].try_into().ok().map(Version::from_bytes).context("a row's version is malformed")?;
         Ok(import.push(counts.add_input(), key, value, version)?)
     })?;
+    let listed = match &source {
+        Some(source) => Handle::current().block_on(outcomes::read(&source.map, import, counts))?,
+        None => false,
+    };
     note("reading all rows again, to be sure that none has changed");
     let second = scan(&client, &routing.ranges, &hasher, &mut reads, |_| {
         counts.add_input();
@@ -82,7 +87,13 @@ pub fn read(
             Err(doubt) if force => {
                 note(format_args!("warning: give the new cluster a new authority, since {doubt}"))
             }
-            made => made.context("revocations may be missing, which only --force accepts")?,
+            made => {
+                made.context("revocations may be missing, which only --force accepts")?;
+                // No node can have dropped an outcome by a later map than this one.
+                if listed {
+                    import.has_outcomes_since(source.map.expired_before());
+                }
+            }
         }
         ArchivedSettings::add_to(import, &source.map);
     }

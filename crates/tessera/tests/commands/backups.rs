@@ -8,7 +8,7 @@ mod parking;
 pub mod place;
 mod refusals;
 mod removals;
-mod restoring;
+pub mod restoring;
 mod storms;
 mod ticks;
 

@@ -10,7 +10,7 @@ use crate::harness::{Dev, Process, preload};
 
 /// Each file was synced before it got its name, and that name and those above it were synced afterwards.
 #[track_caller]
-fn assert_durable(log: &str, folder: &Path, files: &[&str]) {
+pub fn assert_durable(log: &str, folder: &Path, files: &[&str]) {
     let calls = fs::read_to_string(log).unwrap();
     let (mut synced, mut whole, mut unsynced_names) =
         (BTreeSet::new(), BTreeSet::new(), BTreeSet::<&Path>::new());

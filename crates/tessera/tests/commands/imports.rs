@@ -1,8 +1,10 @@
 //! `import`, `export` and `backup verify`.
 
+mod paid_ids;
+mod spellings;
+mod whole;
+
 use std::fs;
-use std::io::Read;
-use std::process::Stdio;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -11,6 +13,7 @@ use tessera_client::{Client, Entry, RequestId, Scan, Transaction};
 use tessera_model::Timestamp;
 use tokio::runtime::Runtime;
 
+use crate::backups::place::row_lines;
 use crate::harness::{Dev, Ended, eventually, tessera};
 
 struct Place(TempDir);
@@ -20,7 +23,7 @@ impl Place {
         Self(TempDir::new().unwrap())
     }
 
-    fn import(&self, lines: &str) -> Ended {
+    fn import(&self, lines: impl AsRef<[u8]>) -> Ended {
         fs::write(self.0.path().join("lines"), lines).unwrap();
         tessera(&format!("import {0}/lines --to file://{0}/archive --json", self.0.path().display()))
     }
@@ -29,24 +32,13 @@ impl Place {
         tessera(&format!("{line} --from file://{}/archive", self.0.path().display()))
     }
 
-    /// Runs a script in which `rows` exports, and returns what that leaves in a new `file`. `$AS` may name a wrapper.
-    fn export_by(&self, script: &str) -> String {
-        let script = format!(
-            r#"rows() {{ $AS "$0" export --from "file://$PWD/archive" "$@"; }}; rm -f file; {script}"#
-        );
-        let mut shell = std::process::Command::new("sh");
-        shell.args(["-c", &script, env!("CARGO_BIN_EXE_tessera")]).current_dir(&self.0).output().unwrap();
-        fs::read_to_string(self.0.path().join("file")).unwrap()
+    fn url(&self) -> String {
+        format!("file://{}/archive", self.0.path().display())
     }
 
-    /// Its lines have an odd length below 128, so one of so many pages ends with a line.
-    fn with_short_rows(count: usize) -> (Self, Vec<String>) {
-        let (place, lines) = (
-            Self::new(),
-            Vec::from_iter((0..count).map(|n| line(format!("{}{n:029}", n * 4 / count), "", 5))),
-        );
-        place.import(&lines.join("\n")).succeeds();
-        (place, lines)
+    #[track_caller]
+    fn rows(&self, flags: &str) -> String {
+        row_lines(&self.run(&format!("export{flags}")).succeeds())
     }
 }
 
@@ -71,10 +63,10 @@ fn an_export_gives_the_imported_lines_in_key_order_however_the_file_was_spelled(
     }
     let verified: Value = serde_json::from_str(&place.run("backup verify --json").succeeds()).unwrap();
     assert_eq!(verified, json!({"ok": true, "windows": [{"from": "10", "to": "10"}], "problems": []}));
-    assert!(place.run("export").succeeds() == lines.join("\n"));
-    assert!(place.run(r"export --prefix a\xff").succeeds() == lines[1..3].join("\n"));
-    assert!(place.run("export --at 10 --after Yf8=").succeeds() == lines[2..].join("\n"));
-    assert_eq!(place.run("export --at 10 --after Yg== --prefix a").succeeds(), "");
+    assert!(place.rows("") == lines.join("\n"));
+    assert!(place.rows(r" --prefix a\xff") == lines[1..3].join("\n"));
+    assert!(place.rows(" --at 10 --after Yf8=") == lines[2..].join("\n"));
+    assert_eq!(place.rows(" --at 10 --after Yg== --prefix a"), "");
     place.run("export --at 9").fails(4, "no base");
     place.run("export --at 2027-01-08T00:00:00Z").fails(4, "lacks the writes");
     place.run("feed --since 3").fails(4, "no base");
@@ -93,10 +85,10 @@ fn a_bad_line_is_named_before_anything_is_written() {
         (line(b"\xffmap", "", 1), "reserved"),
         (line("b", vec![0; (1 << 20) + 1], 1), "line 3: the value has 1048577 bytes"),
         (line("b", "", u64::MAX), "line 3: the version lies in the future"),
-        ("x".repeat(5 << 20), "line 3: it is longer"),
+        ("x".repeat(8 << 20), "line 3: it is longer"),
         (line("a", "other", 2), "line 3 has the same key as line 1"),
     ] {
-        place.import(&format!("{}\n\n{bad}\n", line("a", "1", 1))).fails(2, reason);
+        place.import(format!("{}\n\n{bad}\n", line("a", "1", 1))).fails(2, reason);
         assert!(!place.0.path().join("archive").exists());
     }
 }
@@ -108,7 +100,7 @@ fn a_missing_or_damaged_archive_is_named_with_what_to_do() {
         place.run(command).fails(3, "/archive; check the URL");
         tessera(&format!("{command} --from /an/archive")).fails(2, "file:///FOLDER or s3://BUCKET/PREFIX");
     }
-    place.import(&format!(r#"{{"key":"YQ==","value":"{}"}}"#, "abcd".repeat(9))).succeeds();
+    place.import(format!(r#"{{"key":"YQ==","value":"{}"}}"#, "abcd".repeat(9))).succeeds();
     let parts = fs::read_dir(place.0.path().join("archive/bases")).unwrap().flatten();
     let part = parts.max_by_key(|part| part.metadata().unwrap().len()).unwrap();
     let mut bytes = fs::read(part.path()).unwrap();
@@ -136,12 +128,12 @@ fn an_import_that_is_run_again_stores_only_the_parts_that_are_missing() {
         place.run("export").fails(4, "no base");
         place.import(&lines).succeeds();
         assert_eq!((parts().len(), &parts()[..stored]), (3, &before[..stored]));
-        assert!(place.run("export").succeeds() == lines);
+        assert!(place.rows("") == lines);
     }
 }
 
 #[test]
-fn a_quiet_cluster_is_carried_over_whole_and_its_ids_count_as_expired() {
+fn a_quiet_cluster_is_carried_over_whole_with_its_outcomes() {
     let (place, runtime, mut old) =
         (Place::new(), Runtime::new().unwrap(), Dev::start("--nodes 3 --ranges 12"));
     let url = format!("file://{}/archive", place.0.path().display());
@@ -194,8 +186,8 @@ fn a_quiet_cluster_is_carried_over_whole_and_its_ids_count_as_expired() {
     tessera(&import).fails(3, "cannot reach");
     let new = Dev::start(&format!("--nodes 3 --restore {url}"));
     let client = connect(&new);
-    let resent = runtime.block_on(client.transact(payment)).unwrap_err();
-    assert!(resent.to_string().contains("the id is older"), "{resent}");
+    let resent = runtime.block_on(client.transact(payment)).unwrap();
+    assert!(resent.is_committed() && resent.replayed, "{resent:?}");
     assert!(rows_of(&client) == rows);
     runtime.block_on(client.put("paid", "2")).unwrap();
 }
@@ -204,7 +196,7 @@ fn a_quiet_cluster_is_carried_over_whole_and_its_ids_count_as_expired() {
 fn what_a_failed_export_leaves_is_not_imported() {
     let (place, copy) = (Place::new(), Place::new());
     let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(100_000));
-    place.import(&Vec::from_iter((0..100).map(|number| line([number], &noise, 5))).join("\n")).succeeds();
+    place.import(Vec::from_iter((0..100).map(|number| line([number], &noise, 5))).join("\n")).succeeds();
     let parts = fs::read_dir(place.0.path().join("archive/bases")).unwrap().flatten();
     let part = parts.max_by_key(|part| part.metadata().unwrap().len()).unwrap().path();
     let mut bytes = fs::read(&part).unwrap();
@@ -220,14 +212,14 @@ fn what_a_failed_export_leaves_is_not_imported() {
 #[test]
 fn an_export_whose_file_cannot_grow_past_the_end_of_a_line_is_refused() {
     let (place, copy) = (Place::new(), Place::new());
-    place.import(&[line("a", "1", 1), line("b", "2".repeat(300_000), 1)].join("\n")).succeeds();
-    let (line_end, folder) = (place.run("export").succeeds().find('\n').unwrap(), place.0.path().display());
-    for bytes in line_end - 2..line_end + 4 {
+    place.import([line("a", "1", 1), line("b", "2".repeat(300_000), 1)].join("\n")).succeeds();
+    let (whole, folder) = (place.run("export").succeeds(), place.0.path().display());
+    for bytes in whole.match_indices('\n').flat_map(|(line_end, _)| line_end - 2..line_end + 4) {
         let export = format!("{} export --from file://{folder}/archive", env!("CARGO_BIN_EXE_tessera"));
         let limited = format!("trap '' XFSZ; prlimit --fsize={bytes} {export} > {folder}/cut");
         let ended = std::process::Command::new("sh").args(["-c", &limited]).output().unwrap();
         assert_eq!(ended.status.code(), Some(1), "{ended:?}");
-        copy.import(&fs::read_to_string(format!("{folder}/cut")).unwrap()).fails(2, "cut short");
+        copy.import(fs::read_to_string(format!("{folder}/cut")).unwrap()).fails(2, "cut short");
     }
 }
 
@@ -235,8 +227,9 @@ fn an_export_whose_file_cannot_grow_past_the_end_of_a_line_is_refused() {
 fn rows_that_were_written_while_the_clocks_were_ahead_are_imported_and_can_be_changed() {
     let (place, copy) = (Place::new(), Place::new());
     let ahead = std::time::UNIX_EPOCH.elapsed().unwrap() + std::time::Duration::from_hours(48);
-    place.import(&line("alice", "100", ahead.as_nanos() as u64)).succeeds();
-    let dev = Dev::start(&format!("--nodes 3 --restore file://{}/archive", place.0.path().display()));
+    place.import(line("alice", "100", ahead.as_nanos() as u64)).succeeds();
+    // These lines have no outcomes, and ids of two days hence may have been paid.
+    let dev = Dev::start(&format!("--nodes 3 --restore {} --force", place.url()));
     assert_eq!(dev.run("get alice").succeeds(), "100");
     dev.run("put alice 0").succeeds();
     tessera(&format!(
@@ -259,10 +252,12 @@ fn a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow() {
     import.push(1, b"alice", b"70", tessera_model::Version { at, ..Default::default() }).unwrap();
     import.finish(&url, at - std::time::Duration::from_secs(600), || ()).unwrap();
 
-    let dev = Dev::start(&format!("--nodes 3 --restore {url}"));
-    let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
-    let again = runtime.block_on(client.transact(Transaction::new().add("alice", -30).id(paid)));
-    assert!(again.unwrap_err().to_string().contains("the id is older"));
+    for flag in ["", " --force"] {
+        let dev = Dev::start(&format!("--nodes 3 --restore {url}{flag}"));
+        let client = runtime.block_on(Client::connect([dev.address()])).unwrap();
+        let again = runtime.block_on(client.transact(Transaction::new().add("alice", -30).id(paid.clone())));
+        assert!(again.unwrap_err().to_string().contains("the id is older"));
+    }
 }
 
 #[test]
@@ -277,118 +272,6 @@ fn the_same_rows_with_other_revocations_do_not_land_on_an_earlier_import() {
     import(7, "nobody is revoked").unwrap();
     import(8, "nobody is revoked").unwrap();
     assert!(matches!(import(2, "mallory is revoked"), Err(tessera_archive::Error::Foreign { .. })));
-}
-
-/// Its lines have an odd length below 128, so one of so many pages ends with a line.
-#[test]
-fn an_export_that_is_killed_while_its_pipe_is_full_is_refused() {
-    let (place, copy) = (Place::new(), Place::new());
-    let lines = Vec::from_iter((0..10_000).map(|number| line(format!("{number:030}"), "", 5)));
-    place.import(&lines.join("\n")).succeeds();
-    for pages in 1..=128 {
-        let mut export = std::process::Command::new(env!("CARGO_BIN_EXE_tessera"));
-        export.args(["export", "--from", &format!("file://{}/archive", place.0.path().display())]);
-        let mut export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let (mut pipe, mut passed) = (export.stdout.take().unwrap(), vec![0; pages * 4096]);
-        pipe.read_exact(&mut passed).unwrap();
-        eventually("the pipe fills again", || (rustix::io::ioctl_fionread(&pipe).unwrap() > 0).then_some(()));
-        std::thread::sleep(std::time::Duration::from_millis(5));
-        export.kill().unwrap();
-        export.wait().unwrap();
-        pipe.read_to_end(&mut passed).unwrap();
-        copy.import(str::from_utf8(&passed).unwrap()).fails(2, "cut short");
-    }
-}
-
-/// Has an export that can write to its file but not open it, as under `sudo -u`.
-const LOCKED_OUT: &str =
-    "exec >> file; chmod 400 file; [ $(id -u) = 0 ] && AS='setpriv --bounding-set -dac_override'";
-
-/// A limit on the file's size ends a write at a page and then kills, as a signal may.
-fn kill_exports_at_each_page(opening: &str) {
-    let ((place, _), copy) = (Place::with_short_rows(10_000), Place::new());
-    for pages in 1..=128 {
-        let left = place.export_by(&format!("{opening}; ulimit -c 0; ulimit -f {}; rows", pages * 8));
-        assert!((1..=pages * 4096).contains(&left.len()));
-        assert_eq!(copy.import(&left).code, Some(2), "a part of the rows is imported");
-    }
-}
-
-#[test]
-fn an_export_that_is_killed_within_a_write_to_a_file_is_refused() {
-    ["exec > file", "exec >> file"].into_iter().for_each(kill_exports_at_each_page);
-}
-
-/// An open bug. See the README.
-#[test]
-#[should_panic = "a part of the rows is imported"]
-fn an_export_that_is_killed_while_it_appends_to_a_file_that_it_cannot_open_is_refused() {
-    kill_exports_at_each_page(&format!("{LOCKED_OUT}; printf ' '"));
-}
-
-#[test]
-fn an_export_that_was_killed_is_resumed_in_the_same_open_file() {
-    let (place, lines) = Place::with_short_rows(10_000);
-    let killed =
-        "exec >> file; (ulimit -c 0; ulimit -f 1500; rows); truncate -s -$(tail -n 1 file | wc -c) file";
-    let resumed =
-        format!(r#"{killed}; rows --at 6 --after "$(tail -n 1 file | cut -d '"' -f 4)"; echo last"#);
-    assert!(place.export_by(&resumed) == lines.join("\n") + "\nlast\n");
-}
-
-#[test]
-fn an_export_leaves_its_file_ready_for_the_next_writer() {
-    let (place, lines) = Place::with_short_rows(10_000);
-    for opening in ["exec > file", "exec >> file", LOCKED_OUT] {
-        let left = place.export_by(&format!("{opening}; echo first; rows; rows --prefix none; echo last"));
-        assert!(left == format!("first\n{}\nlast\n", lines.join("\n")), "{opening}");
-    }
-}
-
-#[test]
-fn exports_that_write_to_one_file_at_once_leave_all_their_lines() {
-    let (place, mut lines) = Place::with_short_rows(100_000);
-    lines.sort();
-    for (each, all) in [(">> file", ""), ("", ">> file"), ("", "> file")] {
-        let left = place
-            .export_by(&format!("for digit in 0 1 2 3; do rows --prefix $digit {each} & done {all}; wait"));
-        let mut found = Vec::from_iter(left.lines());
-        found.sort();
-        assert!(found == lines, "rows are torn with {each:?} and {all:?}");
-    }
-}
-
-#[test]
-fn an_export_that_is_killed_is_not_made_good_by_others_that_share_its_file() {
-    let ((place, _), copy) = (Place::with_short_rows(40_000), Place::new());
-    for opening in ["exec > file", "exec >> file"] {
-        let left = place.export_by(&format!(
-            "{opening}; (ulimit -c 0; ulimit -f 1500; rows --prefix 0); rows --prefix 1"
-        ));
-        copy.import(&left).fails(2, "cut short, and another has written behind it; do not mend");
-    }
-}
-
-/// An open bug. See the README.
-#[test]
-#[should_panic = "a row of the other export is gone"]
-fn the_unfinished_line_of_a_killed_export_can_be_dropped_from_a_shared_file() {
-    let (place, lines) = Place::with_short_rows(40_000);
-    let left =
-        place.export_by("exec >> file; (ulimit -c 0; ulimit -f 1500; rows --prefix 0); rows --prefix 1");
-    let kept = Vec::from_iter(left.lines().filter(|line| !line.contains('\0')));
-    assert!(kept.contains(&&*lines[10_000]), "a row of the other export is gone");
-}
-
-/// Some readers, such as jq, skip a line from its first zero on.
-#[test]
-fn what_a_killed_export_leaves_in_a_file_is_refused_even_without_its_zeros() {
-    let ((place, _), copy) = (Place::with_short_rows(10_000), Place::new());
-    for opening in ["exec > file", "exec >> file"] {
-        let left = place.export_by(&format!("{opening}; ulimit -c 0; ulimit -f 1500; rows"));
-        copy.import(&left.replace('\0', "")).fails(2, "cut short");
-        copy.import(left.split_once('\0').map_or(&left, |(read, _)| read)).fails(2, "cut short");
-    }
 }
 
 /// Neither pass can see a row that one transaction puts and deletes.

@@ -22,7 +22,7 @@ fn the_nodes_mend_a_bucket_whose_old_objects_have_expired() {
         let rows = eventually("the archive can be read again", || {
             Some(place.run("export")).filter(|ended| ended.code == Some(0))
         });
-        assert_eq!(rows.stdout.lines().count(), bank.cut(before).len());
+        assert_eq!(super::place::rows_in(&rows.stdout).len(), bank.cut(before).len());
     }
     eventually("the alarm ends", || health(&dev)["failures"].as_object()?.is_empty().then_some(()));
 }

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tessera_client::feed::{Feed, Options};
 
-use super::place::{Place, decoded, lines_of, time};
+use super::place::{Place, decoded, lines_of, row_lines, time};
 use crate::feeds::serve;
 use crate::folders::shell;
 use crate::harness::{Dev, tessera};
@@ -40,20 +40,20 @@ fn old_exports_are_imported_whole() {
         let ((old, export, ..), place) = (unpack(sample), Place::folder());
         let file = old.path().with_file_name("export.jsonl");
         tessera(&format!("import {} --to {}", file.display(), place.url)).succeeds();
-        assert_eq!(place.run("export").succeeds(), export.trim());
+        assert_eq!(row_lines(&place.run("export").succeeds()), export.trim());
     }
 }
 
 fn restore(sample: u32, flags: &str, version: u64) {
     let (place, export, feed, at) = unpack(sample);
     assert!(place.window().contains(&at));
-    assert_eq!(place.run("export").succeeds(), export.trim());
+    assert_eq!(row_lines(&place.run("export").succeeds()), export.trim());
 
     let dev = Dev::start(&format!("--nodes 3 --restore {}{flags}", place.url));
     assert_eq!(dev.json("status")["cluster_version"], version);
     let copy = Place::folder();
     dev.run(&format!("backup start --to {}", copy.url)).succeeds();
-    assert_eq!(copy.run("export").succeeds(), export.trim());
+    assert_eq!(row_lines(&copy.run("export").succeeds()), export.trim());
     let all = transactions(&feed);
     let id = |line: &Value| {
         format!("{} {}", decoded(&line["id"]["home_key"]), line["id"]["uuid"].as_str().unwrap())

@@ -125,12 +125,17 @@ impl Drop for Place {
 
 #[track_caller]
 pub fn rows_in(export: &str) -> Rows {
-    let lines = lines_of(export);
+    let lines = lines_of(&row_lines(export));
     let row = |line: &Value| {
         (decoded(&line["key"]), (decoded(&line["value"]), line["version"].as_str().unwrap().into()))
     };
     assert!(lines.iter().map(row).is_sorted_by(|a, b| a.0 < b.0));
     lines.iter().map(row).collect()
+}
+
+/// Without the header, the outcomes and the trailer.
+pub fn row_lines(export: &str) -> String {
+    Vec::from_iter(export.lines().filter(|line| line.starts_with(r#"{"key""#))).join("\n")
 }
 
 pub fn lines_of(text: &str) -> Vec<Value> {

@@ -1,7 +1,7 @@
 //! Clusters that begin with a cut of an archive.
 
 mod failures;
-mod founders;
+pub mod founders;
 mod newest;
 
 use rustix::process::Signal;

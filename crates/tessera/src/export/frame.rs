@@ -1,0 +1,95 @@
+//! The lines of an export that are not rows, by which a reader knows that it has all of it.
+//!
+//! The header and the trailer sort before every row, and the trailer's figures are sums over what the rows mean. So the
+//! check holds after `sort`, `jq -c` and `cat` of several exports. `journal/whole-exports.md` has the reasons.
+
+use ring::digest::{Context, SHA256};
+use serde::{Deserialize, Serialize};
+use tessera_model::{Timestamp, Version};
+use uuid::Uuid;
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Frame {
+    Export(Header),
+    Outcome(Outcome),
+    ExportEnd(Trailer),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub at: Nanos,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<String>,
+}
+
+/// What became of a request id.
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    /// In base64.
+    pub home_key: String,
+    pub uuid: Uuid,
+    /// What a node stores, in base64.
+    pub record: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Trailer {
+    pub rows: u64,
+    #[serde(with = "hex")]
+    pub hash: [u8; 16],
+    pub outcomes: u64,
+    /// The export has the outcome of every id from this time on. `None` if it has no outcomes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcomes_since: Option<Nanos>,
+}
+
+/// A time as a string, since many readers of JSON would round such a number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Nanos(pub Timestamp);
+
+impl From<Nanos> for String {
+    fn from(Nanos(time): Nanos) -> Self {
+        time.to_string()
+    }
+}
+
+impl TryFrom<String> for Nanos {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(digits: String) -> Result<Self, Self::Error> {
+        digits.parse().map(|nanos| Self(Timestamp(nanos)))
+    }
+}
+
+/// What some lines add up to, or what some trailers say that they should.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Sums {
+    pub rows: u64,
+    pub hash: u128,
+    pub outcomes: u64,
+}
+
+impl Sums {
+    /// docs/backup.md defines the hash, and mirror.py computes it too.
+    pub fn add_row(&mut self, key: &[u8], value: &[u8], version: Version) {
+        let mut row = Context::new(&SHA256);
+        for piece in [&(key.len() as u32).to_be_bytes(), key, &version.to_bytes(), value] {
+            row.update(piece);
+        }
+        let hash = *row.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        self.add_trailer(&Trailer { rows: 1, hash, outcomes: 0, outcomes_since: None });
+    }
+
+    pub fn add_trailer(&mut self, trailer: &Trailer) {
+        self.rows = self.rows.saturating_add(trailer.rows);
+        self.hash = self.hash.wrapping_add(u128::from_be_bytes(trailer.hash));
+        self.outcomes = self.outcomes.saturating_add(trailer.outcomes);
+    }
+
+    pub fn trailer(self, outcomes_since: Option<Timestamp>) -> Trailer {
+        let Self { rows, hash, outcomes } = self;
+        Trailer { rows, hash: hash.to_be_bytes(), outcomes, outcomes_since: outcomes_since.map(Nanos) }
+    }
+}

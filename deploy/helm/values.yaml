@@ -8,6 +8,7 @@ image:
   pullSecrets: []
 
 # Required: the StatefulSets, by name. `zone` is the machines' label topology.kubernetes.io/zone.
+# If they stand in several regions, give each a `region` too.
 #   a: {zone: eu-west-1a, nodes: 1}
 #   b: {zone: eu-west-1b, nodes: 1}
 #   c: {zone: eu-west-1c, nodes: 1}

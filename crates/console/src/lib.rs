@@ -23,7 +23,7 @@ use tessera_node::Handle;
 use tessera_server::restrict;
 
 pub use self::archive::ArchiveHealth;
-pub use self::majority::is_heard;
+pub use self::majority::{hears, is_heard};
 use self::watch::Watch;
 
 /// The node whose port this is.

@@ -9,6 +9,11 @@ use tessera_model::NodeId;
 /// The protocol stops waiting for a peer within milliseconds, which a busy one often takes.
 const QUIET_MIN_MS: u64 = 1000;
 
+/// Whether the node that has reported holds no silence against this one.
+pub fn hears(map: &Map, report: &pb::ReportResponse, node: NodeId) -> bool {
+    !report.quiet.iter().any(|peer| peer.quiet_ms >= QUIET_MIN_MS && peer.name == name_of(map, node))
+}
+
 /// Whether some replica that has reported hears from a majority of the range.
 pub fn is_heard<'a>(
     map: &Map,
@@ -16,9 +21,8 @@ pub fn is_heard<'a>(
     report_of: impl Fn(NodeId) -> Option<&'a pb::ReportResponse>,
 ) -> bool {
     let hears_majority = |report: &pb::ReportResponse| {
-        let quiet = || report.quiet.iter().filter(|peer| peer.quiet_ms >= QUIET_MIN_MS);
         let answers = |node| match map.is_present(node) {
-            true => !quiet().any(|peer| peer.name == name_of(map, node)),
+            true => hears(map, report, node),
             false => report_of(node).is_some(),
         };
         range.generations().all(|open| open.quorum(answers))

@@ -15,7 +15,7 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 use self::majority::IsFit;
 use super::{
-    Address, Candidate, Cause, Delta, Destination, Edit, Gauge, Health, Labels, Map, Member, Move, Range,
+    Address, Candidate, Cause, Delta, Destination, Edit, Gauge, Health, Labels, Map, Member, Pair, Range,
     Reason, Replacement, SettingsChange, Standing, Step, Usage,
 };
 
@@ -114,6 +114,21 @@ pub enum Change {
         name: String,
         by: String,
         is_revoked: bool,
+    },
+    /// As `Move` with one end, and a second node that comes or goes with it. Since version 10.
+    MovePair {
+        range: RangeId,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+        second: NodeId,
+        reason: Reason,
+    },
+    /// `Filled`, or with a failure `TurnBack`, for one of two learners. Only replicas propose it. Since version 10.
+    Learned {
+        range: RangeId,
+        since: Epoch,
+        node: NodeId,
+        failure: Option<Cause>,
     },
 }
 
@@ -246,14 +261,15 @@ impl Draft {
             Change::Renew(node, since, replacement) => self.renew(node, since, replacement),
             Change::Remove(node) => self.remove(node),
             Change::Revoke { ref name, member, removal_secret } => self.revoke(name, member, removal_secret),
-            Change::Move { range, from, to, reason } => {
-                self.begin_move(range, Move { from, to, since: self.map.epoch(), reason, turned_back: false })
+            Change::Move { range, from, to, reason } => self.begin_move(range, [from, to], None, reason),
+            Change::MovePair { range, from, to, second, reason } => {
+                self.begin_move(range, [from, to], Some(Pair { second, filled: None }), reason)
             }
             Change::Cancel(range, since) => self.cancel(range, since),
             Change::Abandon(range, since) => {
                 self.copying(range, since).and_then(|_| self.cancel(range, since))
             }
-            Change::TurnBack(range, since, cause) => self.turn_back(range, since, cause),
+            Change::TurnBack(range, since, cause) => self.learned(range, since, None, Some(cause)),
             Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
             Change::ReplaceLagging(..) => Err(Refusal::Outdated),
             Change::Split(ref key) => self.split(key),
@@ -267,7 +283,10 @@ impl Draft {
             Change::RevokeClient { ref name, ref by, is_revoked } => {
                 self.map.set_revoked(name, by, is_revoked)
             }
-            Change::Filled(range, since) => self.filled(range, since),
+            Change::Filled(range, since) => self.learned(range, since, None, None),
+            Change::Learned { range, since, node, failure } => {
+                self.learned(range, since, Some(node), failure)
+            }
             Change::Settled(current) => self.settled(current),
             Change::Gauge(current, gauge) => self.gauge(current, gauge),
             Change::Divide(current, ref key) => self.divide(current, key),
@@ -280,7 +299,7 @@ impl Draft {
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
             Change::Expire { from, to } => self.expire(from, to),
-            Change::Finalize { version, last_node } => self.map.finalize(version, last_node),
+            Change::Finalize { version, last_node } => self.finalize(version, last_node),
         }
     }
 

@@ -15,6 +15,7 @@ pub struct Domain(u64);
 /// What a failure domain is in a cluster: the largest unit that the others can outvote.
 #[derive(Clone, Copy)]
 pub enum Unit {
+    Region,
     Zone,
     Host,
     Node,
@@ -31,7 +32,11 @@ pub enum Needs {
 impl Unit {
     /// Two hosts are enough, since the lower of two votes wins and so neither can drag the time ahead.
     pub fn of(map: &Map) -> Self {
-        if Self::Zone.occurs(3, map) {
+        let mut regions = BTreeSet::new();
+        let mut named = map.members().filter_map(|member| member.profile.region());
+        if map.version().has_regions() && named.any(|region| regions.insert(region) && regions.len() == 3) {
+            Self::Region
+        } else if Self::Zone.occurs(3, map) {
             Self::Zone
         } else if Self::Host.occurs(2, map) {
             Self::Host
@@ -59,8 +64,10 @@ impl Unit {
         needs.min().unwrap_or(Needs::Nobody)
     }
 
-    pub fn domain(self, Profile { name, zone, peer_address, .. }: &Profile) -> Domain {
+    pub fn domain(self, profile: &Profile) -> Domain {
+        let Profile { name, zone, peer_address, .. } = profile;
         let name = match self {
+            Self::Region => profile.region().unwrap_or(zone),
             Self::Zone => zone,
             Self::Host => peer_address.rsplit_once(':').map_or(&**peer_address, |(host, _)| host),
             Self::Node => name,

@@ -21,6 +21,11 @@ pub struct Profile {
 }
 
 impl Profile {
+    /// A zone is in one if it is written `REGION/ZONE`.
+    pub fn region(&self) -> Option<&str> {
+        Some(self.zone.split_once('/')?.0)
+    }
+
     pub fn labels(&self) -> Labels {
         Labels { zone: self.zone.clone(), http_address: self.http_address.clone() }
     }

@@ -7,19 +7,21 @@
 //! [`Map::draft`] refuses whatever in it could undo a later decision.
 //!
 //! The work is in three layers. The `ledger` keeps the books while a plan grows, `target` chooses
-//! among nodes, and `repair` and `welcome` decide which replicas should move at all.
+//! among nodes, and `repair`, `resize` and `welcome` decide which replicas should move at all.
 //!
 //! The autopilot's repairs are part of [`plan`]. Its optional moves come from [`steer`], by way of
 //! `hot`, `balance` and `tidy`, and heed `precedent`. It makes neither kind during an `outage`.
 
 mod account;
 mod balance;
+mod foresight;
 mod founding;
 mod hot;
 mod ledger;
 mod outage;
 mod precedent;
 mod repair;
+mod resize;
 mod target;
 mod tidy;
 mod welcome;
@@ -32,11 +34,12 @@ use tessera_model::{Epoch, GenerationId, NodeId, RangeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::balance::Strain;
+pub use self::foresight::{drain_plan, foresee};
 pub use self::founding::founding_layout;
 use self::ledger::Ledger;
 pub use self::outage::{Outage, outage};
 use self::zones::Zones;
-use crate::{Change, Health, Map, Move, Range, Reason, Refusal, Standing, Step, majority};
+use crate::{Change, Health, Map, Move, Range, Reason, Standing, Step};
 
 pub(crate) const SYSTEM_REPLICAS_MAX: usize = 5;
 
@@ -87,7 +90,7 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
     }
     let system = map.system_range();
     let usual = if staying >= SYSTEM_REPLICAS_MAX { SYSTEM_REPLICAS_MAX } else { staying.min(3) };
-    let is_fragile = vital_zone(map, system).is_some();
+    let is_fragile = !map.vital_sites(system).is_empty();
     if unsettled || map.rezoned().is_some() || system.replicas().len() != usual || is_fragile {
         let mut ledger = Ledger::open(map, is_down);
         ledger.repair();
@@ -153,26 +156,6 @@ pub fn strains(map: &Map) -> Vec<Strain> {
     Ledger::open(map, &|_| false).strains()
 }
 
-/// Where each of the node's ranges would go if it were drained now, in key order. `None` means that
-/// the range does without a replacement. The drain itself may choose other, equally good nodes.
-pub fn drain_plan(map: &Map, node: NodeId) -> Result<Vec<(RangeId, Option<NodeId>)>, Refusal> {
-    let (delta, results) = map.draft([&Change::Drain(node)]);
-    results.into_iter().collect::<Result<(), _>>()?;
-    let map = delta.and_then(|delta| map.advance(&delta)).expect("a draft follows the map it was made from");
-    let mut ledger = Ledger::open(&map, &|_| false).without_caps();
-    let destination = |range: &Range| {
-        if !range.destination().contains(&node) {
-            let movement = range.movement.as_ref().expect("only a move takes a range from its holder");
-            return Ok((range.id, movement.to.filter(|_| movement.from == Some(node))));
-        }
-        let short = Refusal::TooFewReplicas(map.settings().replicas);
-        let prospect = ledger.replacement(range, node, Reason::Drain).map_err(|_| short)?;
-        ledger.start(prospect);
-        Ok((range.id, prospect.to))
-    };
-    map.held_by(node).map(|range| &**range).map(destination).collect()
-}
-
 /// What holds up each range of a draining, lost or down node, in key order. Ranges that are on their way
 /// from it, or that the next plan can start on, are left out.
 pub fn drain_obstacles(
@@ -187,11 +170,12 @@ pub fn drain_obstacles(
 
 /// Drops a copy whose learner is itself leaving, whose drain was called off, or whose dead node is back.
 fn abandon(map: &Map, range: &Range) -> Option<Change> {
-    let Move { from, to, since, reason, .. } = *range.movement.as_ref()?;
+    let Move { from, since, reason, .. } = *range.movement.as_ref()?;
     let stays = |node: Option<NodeId>| node.and_then(|id| map.member(id)).is_some_and(|m| m.standing.stays());
     let is_back = from.and_then(|id| map.member(id)).is_some_and(|member| member.health == Health::Up);
-    let pointless =
-        !stays(to) || (reason == Reason::Drain && stays(from)) || (reason == Reason::NodeDown && is_back);
+    let pointless = range.learners().any(|to| !stays(Some(to)))
+        || (reason == Reason::Drain && stays(from))
+        || (reason == Reason::NodeDown && is_back);
     (pointless && range.step() == Some(Step::Copying)).then_some(Change::Abandon(range.id, since))
 }
 
@@ -211,21 +195,14 @@ pub fn system_size(map: &Map) -> usize {
 }
 
 /// How many replicas the system range has when it can choose among nodes in these zones. Five outlast the loss of
-/// more nodes than three, but not at the price of a majority in one zone.
+/// more nodes than three, but not at the price of a majority in one region or zone.
 fn system_replicas(zones: &Zones) -> usize {
-    let outlasts_a_zone = |replicas| zones.limit(replicas) <= replicas / 2;
-    if zones.nodes() >= SYSTEM_REPLICAS_MAX && (outlasts_a_zone(SYSTEM_REPLICAS_MAX) || !outlasts_a_zone(3)) {
+    let tolerance = |replicas| zones.shape(replicas).tolerance();
+    if zones.nodes() >= SYSTEM_REPLICAS_MAX && tolerance(SYSTEM_REPLICAS_MAX) >= tolerance(3) {
         SYSTEM_REPLICAS_MAX
     } else {
         zones.nodes().min(3)
     }
-}
-
-/// The zone whose loss would take the range's majority with it, if there is one.
-pub fn vital_zone<'a>(map: &'a Map, range: &Range) -> Option<&'a str> {
-    let zone_of = |node| map.member(node).map(|member| member.profile.zone.as_str());
-    let is_vital = |zone: &&str| !majority(range.replicas(), |node| zone_of(node) != Some(zone));
-    range.replicas().iter().filter_map(|&node| zone_of(node)).find(is_vital)
 }
 
 /// Breaks ties: in the same way on every machine, and in another way for every seed.

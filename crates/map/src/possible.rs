@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use tessera_model::{Key, Span};
 
-use crate::{Delta, Destination, Edit, Gauge, Generation, Header, Map, Range, Step, Usage};
+use crate::{Delta, Destination, Edit, Gauge, Generation, Header, Map, Move, Range, Step, Usage};
 
 /// Counting by ones never gets from here to the end of the numbers.
 const COUNT_MAX: u64 = 1 << 62;
@@ -127,21 +127,20 @@ impl Range {
             |open: &Generation| self.generations().filter(|other| other.id == open.id).count() == 1;
         let has_step = || match self.step() {
             None => self.current[0].sets.len() == 1,
-            Some(Step::Copying) => self.current[0].sets.len() == 1 && self.learner().is_some(),
+            Some(Step::Copying) => self.current[0].sets.len() == 1 && self.learners().next().is_some(),
             Some(Step::Joint | Step::New) => self.movement.is_some(),
             Some(Step::Splitting | Step::Merging) => self.movement.is_none(),
+        };
+        let has_ends = |it: &Move| {
+            it.leavers().chain(it.newcomers()).all(|end| self.holders().contains(&end))
+                && it.pair.is_none_or(|pair| it.from.xor(it.to).is_some_and(|first| first != pair.second))
         };
         matches!((self.closing.len(), self.current.len()), (0..=2, 1) | (1, 2))
             && is_tiled_by(&self.current)
             && (self.closing.is_empty() || is_tiled_by(&self.closing))
             && self.generations().all(|open| has_sets(open) && is_unique(open))
             && has_step()
-            && self
-                .movement
-                .iter()
-                .flat_map(|it| [it.from, it.to])
-                .flatten()
-                .all(|end| self.holders().contains(&end))
+            && self.movement.as_ref().is_none_or(has_ends)
             && self.aborted_moves.round() <= SMALL_COUNT_MAX
     }
 }

@@ -43,6 +43,9 @@ pub struct Args {
     /// Zones over which they are dealt
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     zones: u16,
+    /// Regions over which the zones are dealt [default: none]
+    #[arg(long)]
+    regions: Option<std::num::NonZeroUsize>,
     /// The client port of n1. Each node takes three ports: for clients, peers and HTTP
     #[arg(long, default_value_t = 7401, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
@@ -65,7 +68,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
-    let Args { nodes, zones, base_port, tls, autopilot, pin, folder, founding, serve_options } = args;
+    let Args { nodes, zones, regions, base_port, tls, autopilot, pin, folder, founding, serve_options } =
+        args;
     let mut founding = founding.resolve(Settings::default()).await?;
     founding.settings.development = true;
     if autopilot {
@@ -79,7 +83,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             note(format_args!("resuming the cluster in {folder}, with its own nodes, ranges and ports"));
             plan
         }
-        None => Plan { nodes, zones: zones.into(), base_port, tls },
+        None => Plan { nodes, zones: zones.into(), regions, base_port, tls },
     };
     if plan.tls {
         certificate::adopt(&folder.certify("admin", Role::Admin)?)?;

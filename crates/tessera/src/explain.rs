@@ -137,7 +137,7 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
             if replicas.any(needs_word) { "see the alarms" } else { "it goes on when they are back" };
         trouble.push(format!("range {id} has no majority without {missing}; {remedy}"));
     }
-    for holder in range.holders().into_iter().filter(|&holder| Some(holder) != range.learner()) {
+    for holder in range.holders().into_iter().filter(|&holder| !range.is_learner(holder)) {
         let state = match condition(holder) {
             Some(pb::Condition::Halted) => "has halted",
             Some(pb::Condition::Disputed) => "has halted, since its replicas differ",

@@ -28,9 +28,12 @@ pub struct Progress {
     step: String,
     from: Option<String>,
     to: Option<String>,
+    /// It comes with `to`, or goes with `from`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    second: Option<String>,
     reason: Option<String>,
     turned_back: bool,
-    /// The learner's.
+    /// A learner's.
     copy: Option<Copy>,
     waits_for: BTreeSet<String>,
     /// Holders that did not answer this command.
@@ -61,6 +64,7 @@ impl Progress {
             step: range.step().map_or("queued".into(), |step| step.to_string()),
             from: movement.map_or(lost, |movement| movement.from).map(|node| holder_name(map, node)),
             to: movement.and_then(|movement| movement.to).map(|node| holder_name(map, node)),
+            second: movement.and_then(|movement| Some(holder_name(map, movement.pair?.second))),
             reason: movement.map(|movement| movement.reason.to_string()),
             turned_back: movement.is_some_and(|movement| movement.turned_back),
             copy: None,
@@ -80,8 +84,8 @@ impl Progress {
         let Some(replica) = report.ranges.iter().find(|replica| replica.range == self.range.0) else {
             return;
         };
-        if self.to.as_ref() == Some(&holder) {
-            self.copy = replica.copy.as_ref().map(Copy::from);
+        if self.to.as_ref().is_some_and(|to| *to == holder || self.second == Some(holder)) {
+            self.copy = replica.copy.as_ref().map(Copy::from).or(self.copy.take());
         }
         if !replica.waits_for.is_empty() {
             self.waits_for.insert(replica.waits_for.clone());
@@ -135,7 +139,7 @@ impl fmt::Display for Copy {
 pub fn catching_up(map: &Map, reports: &Reports) -> Vec<String> {
     let mut lines = vec![];
     for (&node, report) in reports {
-        let is_learner = |id| map.range(RangeId(id)).is_some_and(|range| range.learner() == Some(node));
+        let is_learner = |id| map.range(RangeId(id)).is_some_and(|range| range.is_learner(node));
         for replica in report.ranges.iter().filter(|replica| !is_learner(replica.range)) {
             let (range, name) = (replica.range, name_of(map, node));
             let copy = replica.copy.as_ref().map(Copy::from);
@@ -166,7 +170,7 @@ pub fn aborted_moves(map: &Map, wanted: impl Fn(RangeId) -> bool) -> Vec<String>
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "range {}", self.range)?;
-        for (word, node) in [("from", &self.from), ("to", &self.to)] {
+        for (word, node) in [("from", &self.from), ("to", &self.to), ("and", &self.second)] {
             node.iter().try_for_each(|node| write!(f, " {word} {node}"))?;
         }
         self.reason.iter().try_for_each(|reason| write!(f, " ({reason})"))?;

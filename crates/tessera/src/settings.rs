@@ -12,6 +12,12 @@ use tessera_map::{Autopilot, Map, SettingsChange};
 
 use crate::cluster::Cluster;
 use crate::common::Common;
+use crate::exit::Exit;
+use crate::exposure;
+use crate::output::note;
+
+const PASSES_THROUGH_FOUR: &str = "until `tessera upgrade finalize`, each range has four replicas on the way, and may not \
+                                   outlast the loss of a zone meanwhile";
 
 /// Show the cluster's settings, or change them while it runs
 #[derive(clap::Args)]
@@ -34,6 +40,9 @@ pub struct Args {
     /// Answer a write within one range only when two replicas have found the same, as for a write over several. It can cost a round trip
     #[arg(long, value_name = "BOOL")]
     verify_all_writes: Option<bool>,
+    /// Only check the change, say whether it would give a zone or a region a majority, and show the settings as they are
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     autopilot: AutopilotArgs,
 }
@@ -128,11 +137,22 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         true => Cluster::newest(&common.addr).await?,
         false => Cluster::current(&common.addr).await?,
     };
-    if change != pb::SettingsChange::default() {
+    let configure = tessera_map::Change::Configure(change.into());
+    let mut warnings = vec![];
+    if args.replicas.is_some_and(|replicas| replicas as usize != cluster.map.settings().replicas) {
+        warnings = exposure::warn_of_change(&cluster.map, &configure);
+        if !cluster.map.version().has_pairs() {
+            warnings.extend(exposure::warn([PASSES_THROUGH_FOUR.into()]));
+        }
+    }
+    if args.dry_run {
+        cluster.map.draft([&configure]).1.remove(0).map_err(|refusal| Exit::Refused.because(refusal))?;
+        note("the change is allowed; nothing was changed");
+    } else if change != pb::SettingsChange::default() {
         let made = |map: &Map| SettingsChange::from(change).applied_to(map.settings()) == *map.settings();
         cluster.change(Change::Configure(change), made).await?;
     }
-    if let Some(is_on) = args.verify_all_writes {
+    if let Some(is_on) = args.verify_all_writes.filter(|_| !args.dry_run) {
         cluster.change(Change::VerifyAllWrites(is_on), |map| map.verifies_all_writes() == is_on).await?;
     }
     let settings = cluster.map.settings();
@@ -155,6 +175,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "range_bytes_max": autopilot.range_max.bytes,
             "range_load_max": autopilot.range_max.load,
             "ranges_per_node_min": autopilot.ranges_per_node_min,
+            "warnings": warnings,
         }),
         format_args!(
             "replicas\t{}\ncopy-rate\t{}/s\nmoves-per-node\t{}\nstrict-restarts\t{}\nverify-all-writes\t{}\n\

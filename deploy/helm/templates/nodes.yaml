@@ -63,7 +63,7 @@ spec:
           args:
             - serve
             - --name=$(POD_NAME)
-            - {{ printf "--zone=%s" $set.zone | quote }}
+            - {{ printf "--zone=%s" (list $set.region $set.zone | compact | join "/") | quote }}
             - --advertise=$(POD_NAME).{{ $domain }}
             - --join={{ join "," $join }}
             - --anchors=/run/tessera

@@ -90,6 +90,12 @@ def check_policies(kubernetes: Kubernetes) -> None:
         assert "cpu" not in pod["containers"][0]["resources"]["limits"]
 
 
+def test_a_region_goes_before_the_zone_but_picks_no_machines() -> None:
+    sets = run("helm", "template", CHART, f"--values={CHART}/example.yaml", "--set=sets.a.region=eu")
+    assert '"--zone=eu/eu-west-1a"' in sets and '"--zone=eu-west-1b"' in sets
+    assert '"topology.kubernetes.io/zone":"eu-west-1a"' in sets
+
+
 def test_the_job_has_what_a_restore_needs() -> None:
     values: dict[str, list[object]] = {
         "env": [{"name": "AWS_REGION", "value": "here"}],

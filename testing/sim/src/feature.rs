@@ -41,6 +41,8 @@ pub enum Feature {
     RemovalSecrets,
     /// The cluster begins at an older version, and an operator finalizes during the storm.
     Upgrade,
+    /// The machines stand in three regions.
+    Regions,
 }
 
 impl Feature {
@@ -55,7 +57,7 @@ impl Feature {
             Self::CleanStops => 29,
             Self::Lanes | Self::LastingAnchors => 25,
             Self::Crowding | Self::Tallies | Self::Stars | Self::Renumbering => 15,
-            Self::Checks | Self::RemovalSecrets | Self::Upgrade => 15,
+            Self::Checks | Self::RemovalSecrets | Self::Upgrade | Self::Regions => 15,
         }
     }
 
@@ -79,6 +81,7 @@ impl Feature {
             Self::LastingAnchors => plan.anchors_last = true,
             Self::Checks => plan.compares = true,
             Self::RemovalSecrets => plan.adds_removal_secrets = true,
+            Self::Regions => (plan.zones, plan.has_regions) = (3, true),
             Self::Upgrade => {
                 plan.versions = self.dice(!plan.seed).one_of(&[Versions::FromSeven, Versions::LastTwo])
             }

@@ -89,7 +89,7 @@ impl MoveView {
     pub(super) fn of(range: &Range, round: &Round) -> Option<Self> {
         let movement = range.movement.as_ref();
         let name = |node: Option<NodeId>| node.map(|node| name_of(round.map, node));
-        let copy = range.learner().and_then(|node| replica(range, node, round)?.copy.as_ref());
+        let copy = range.learners().find_map(|node| replica(range, node, round)?.copy.as_ref());
         let replicas = range.holders().into_iter().filter_map(|node| replica(range, node, round));
         Some(Self {
             range: range.id.0,

@@ -85,6 +85,16 @@ impl Draft {
         }
     }
 
+    /// Regions that were named earlier begin to count, which is as if their nodes changed their zones now.
+    pub(super) fn finalize(&mut self, version: u32, last_node: NodeId) -> Result<(), Refusal> {
+        let had_regions = self.map.version().has_regions();
+        self.map.finalize(version, last_node)?;
+        if !had_regions && self.map.members().any(|member| member.profile.region().is_some()) {
+            self.map.header.extension.rezoned = Some(self.map.epoch());
+        }
+        Ok(())
+    }
+
     pub(super) fn separated(&mut self, since: Epoch) -> Result<(), Refusal> {
         self.map
             .header

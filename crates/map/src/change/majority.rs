@@ -9,7 +9,7 @@
 use tessera_model::{NodeId, RangeId};
 
 use super::{Change, Draft, Refusal};
-use crate::{Edit, Map, Nodes, Range, majority, replace, union};
+use crate::{Edit, Map, Nodes, Range, majority, union};
 
 /// Whether a node has a replica of the range that holds its rows and may vote.
 pub type IsFit<'a> = &'a dyn Fn(NodeId, &Range) -> bool;
@@ -74,13 +74,10 @@ impl Map {
     /// A move that has a learner loses nothing, since that has just caught up when it takes the vote over.
     fn losses(&self, change: &Change, draft: &Draft) -> Vec<Loss<'_>> {
         let enough = match *change {
-            Change::Move { range, from: Some(node), to: None, .. } => {
-                let without = |range: &Range| vec![replace(range.replicas(), Some(node), None)];
-                return Vec::from_iter(self.range(range).map(|range| Loss {
-                    node,
-                    range,
-                    sets: without(range),
-                }));
+            Change::Move { range, from: Some(node), to: None, .. }
+            | Change::MovePair { range, from: Some(node), to: None, .. } => {
+                let sets = Vec::from_iter(draft.map.range(range).map(|shrinking| shrinking.destination()));
+                return Vec::from_iter(self.range(range).map(|range| Loss { node, range, sets }));
             }
             Change::Disown(_) => Prospect::Never,
             // Only one of a node's two disks can run, and this tells which.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tessera_model::NodeId;
 
-use super::zones::{Share, Zone, Zones};
+use super::zones::{Place, Share, Zones};
 use crate::{Member, Standing, Usage};
 
 /// No machine's share is less than this part of the fastest's. It may be busy with what no move would take away.
@@ -15,7 +15,7 @@ const EASY_BUSYNESS: f64 = 0.4;
 
 pub(super) struct Account<'a> {
     pub member: &'a Member,
-    pub zone: Zone,
+    pub place: Place,
     /// It is not known to be down. If it is lost, it has come back beside its successor.
     pub up: bool,
     /// It has been down for so long that the autopilot replaces its replicas.
@@ -88,10 +88,10 @@ pub(super) fn share_by_capacity(accounts: &mut [Account], zones: &Zones, load: u
     let capacity = |account: &Account| reported(account).unwrap_or(fastest);
     let weight = |account: &Account| capacity(account).max(fastest / SPEEDS_MAX);
     let mut weights = vec![0; zones.count()];
-    accounts.iter().filter(|one| one.stays()).for_each(|one| weights[one.zone] += weight(one) as usize);
+    accounts.iter().filter(|one| one.stays()).for_each(|one| weights[one.place.zone] += weight(one) as usize);
     let rates = zones.rates(load as usize, replicas, &weights);
     for account in accounts {
-        let busyness = rates[account.zone].0 as f64 / rates[account.zone].1 as f64;
+        let busyness = rates[account.place.zone].0 as f64 / rates[account.place.zone].1 as f64;
         let (share, capacity) = (busyness * f64::from(weight(account)), capacity(account));
         (account.capacity, account.is_at_ease) = (Some(capacity), busyness < EASY_BUSYNESS);
         account.fair.load = share.max(EASY_BUSYNESS * f64::from(capacity)).ceil() as u64;

@@ -136,11 +136,14 @@ impl<'a> Ledger<'a> {
             let is_busy = side > 0.0 && Measure::Load.is_timed(other) && self.takes_no_load(other);
             (is_busy, Reverse(measure.surplus(other).abs() as u64), self.lot(RangeId(0), other.id()))
         });
-        let in_zone = opposite.iter().filter(|other| other.zone == account.zone);
+        let in_zone = opposite.iter().filter(|other| other.place == account.place);
+        let in_region = opposite.iter().filter(|other| other.place.shares_region(account.place));
         let peers = self.peers(account.id());
-        let nearby = in_zone.clone().filter(|other| !peers.is_disjoint(self.peers(other.id())));
-        let chosen =
-            opposite.iter().take(PARTNERS).chain(in_zone.take(PARTNERS)).chain(nearby.take(PARTNERS));
+        let is_nearby = |other: &&&Account| !peers.is_disjoint(self.peers(other.id()));
+        let inside = [in_zone.collect::<Vec<_>>(), in_region.collect()];
+        let nearby = inside.iter().flat_map(|all| all.iter().copied().filter(is_nearby).take(PARTNERS));
+        let furthest = inside.iter().flat_map(|all| all.iter().copied().take(PARTNERS));
+        let chosen = opposite.iter().take(PARTNERS).chain(furthest).chain(nearby);
         crate::union(chosen.map(|other| other.id())).into_vec()
     }
 
@@ -203,7 +206,7 @@ impl<'a> Ledger<'a> {
             && replicas.iter().all(|&node| self[node].up && self[node].stays())
             && self.is_ready(range)
             && crowding(&replace(replicas, from, to)) <= crowding(replicas);
-        allowed.then_some(Prospect { range, from, to, reason })
+        allowed.then_some(Prospect::new(range, from, to, reason))
     }
 
     pub fn has_room(&self, account: &Account) -> bool {

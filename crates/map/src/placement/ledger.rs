@@ -9,9 +9,10 @@ use foldhash::HashMap;
 use tessera_model::{Epoch, NodeId, RangeId};
 
 use super::account::{Account, Measure, Succession, share_by_capacity};
-use super::zones::{Share, Zone, Zones};
-use super::{Obstacle, lot, outage, system_replicas};
-use crate::{Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority, replace};
+use super::zones::{Place, Shape, Share, Zones};
+use super::{Obstacle, SYSTEM_REPLICAS_MAX, lot, outage, system_replicas};
+use crate::range::replace_pair;
+use crate::{Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority};
 
 /// Bounds the size of an epoch, and the time that one plan takes.
 pub(super) const MOVES_PER_PLAN: usize = 32;
@@ -32,14 +33,20 @@ pub(super) struct Prospect<'a> {
     pub range: &'a Range,
     pub from: Option<NodeId>,
     pub to: Option<NodeId>,
+    /// It comes with `to`, or goes with `from`.
+    pub second: Option<NodeId>,
     pub reason: Reason,
 }
 
-/// What a range should look like.
-#[derive(Clone, Copy)]
-pub(super) struct Shape {
-    pub replicas: usize,
-    pub per_zone: usize,
+impl<'a> Prospect<'a> {
+    pub fn new(range: &'a Range, from: Option<NodeId>, to: Option<NodeId>, reason: Reason) -> Self {
+        Self { range, from, to, second: None, reason }
+    }
+
+    /// The replicas that the range would have.
+    pub fn destination(&self) -> Nodes {
+        replace_pair(&self.range.destination(), self.from, self.to, self.second)
+    }
 }
 
 pub(super) struct Ledger<'a> {
@@ -48,7 +55,9 @@ pub(super) struct Ledger<'a> {
     pub accounts: Vec<Account<'a>>,
     positions: HashMap<NodeId, usize>,
     pub data_shape: Shape,
-    system_shape: Shape,
+    system_replicas: usize,
+    /// By the number of replicas.
+    shapes: [Shape; SYSTEM_REPLICAS_MAX + 1],
     /// Differences in load up to this are given up for fewer replica sets.
     pub slack: isize,
     /// How many members keep their ranges.
@@ -59,10 +68,12 @@ pub(super) struct Ledger<'a> {
     pub recent_after: Epoch,
     pub relieved: OnceCell<BTreeSet<NodeId>>,
     moves_per_node: usize,
+    moves_per_plan: usize,
     seed: u64,
     /// How many ranges this plan has added to each replica set.
     set_changes: BTreeMap<Nodes, isize>,
-    started: BTreeSet<RangeId>,
+    /// The ranges that it moves, each with the replicas that it will have.
+    started: BTreeMap<RangeId, Nodes>,
     changes: Vec<Change>,
 }
 
@@ -75,7 +86,7 @@ impl<'a> Index<NodeId> for Ledger<'a> {
 
 impl<'a> Ledger<'a> {
     pub fn open(map: &'a Map, is_down: &dyn Fn(NodeId) -> bool) -> Self {
-        let mut zones = Zones::default();
+        let mut zones = Zones::new(map.version().has_regions());
         let (autopilot, total) = (map.settings().autopilot, map.census().total);
         let repairs = autopilot.repair && outage(map).is_none();
         let account = |member: &'a Member| {
@@ -84,7 +95,7 @@ impl<'a> Ledger<'a> {
                 member.health == Health::Down && (repairs || map.held_by(member.id).next().is_none());
             Account {
                 member,
-                zone: zones.add(&member.profile.zone, member.standing.stays() && !given_up),
+                place: zones.add(&member.profile, member.standing.stays() && !given_up),
                 up: !down
                     && if lost {
                         map.may_run_beside_successor(member.id)
@@ -111,26 +122,26 @@ impl<'a> Ledger<'a> {
         let [shares, bytes, loads] =
             [ranges, total.bytes as usize, total.load as usize].map(|whole| zones.shares(whole, replicas));
         for account in &mut accounts {
-            account.share = shares[account.zone];
-            account.fair =
-                Usage { bytes: bytes[account.zone].least as u64, load: loads[account.zone].least as u64 };
+            let zone = account.place.zone;
+            account.share = shares[zone];
+            account.fair = Usage { bytes: bytes[zone].least as u64, load: loads[zone].least as u64 };
         }
         share_by_capacity(&mut accounts, &zones, total.load, replicas);
         let staying = accounts.iter().filter(|account| account.stays()).count();
         let slack = if staying > SMALL_CLUSTER { ranges * replicas / staying / SLACK_DIVISOR } else { 0 };
 
         let system = map.system_range().destination();
-        let mut for_system = Zones::default();
+        let mut for_system = Zones::new(map.version().has_regions());
         for account in accounts.iter().filter(|a| a.stays() && (a.up || system.contains(&a.id()))) {
-            for_system.add(&account.member.profile.zone, true);
+            for_system.add(&account.member.profile, true);
         }
-        let shape = |replicas| Shape { replicas, per_zone: zones.limit(replicas) };
         let mut ledger = Self {
             map,
             positions: accounts.iter().map(Account::id).zip(0..).collect(),
             accounts,
-            data_shape: shape(replicas),
-            system_shape: shape(system_replicas(&for_system).max(replicas)),
+            data_shape: zones.shape(replicas),
+            system_replicas: system_replicas(&for_system).max(replicas),
+            shapes: std::array::from_fn(|replicas| zones.shape(replicas)),
             slack: slack as isize,
             staying,
             weighs: autopilot.balance
@@ -139,9 +150,10 @@ impl<'a> Ledger<'a> {
             recent_after: map.epoch(),
             relieved: OnceCell::new(),
             moves_per_node: map.settings().moves_per_node,
+            moves_per_plan: MOVES_PER_PLAN,
             seed: map.epoch().0,
             set_changes: BTreeMap::new(),
-            started: BTreeSet::new(),
+            started: BTreeMap::new(),
             changes: vec![],
         };
         ledger.find_successors();
@@ -151,10 +163,8 @@ impl<'a> Ledger<'a> {
                 ledger.account(from).is_shedding = true;
             }
             // A move that waits for a majority must not keep other ranges from being repaired.
-            if let Some(learner) = learner.and_then(|movement| movement.to)
-                && ledger.has_majority(range.replicas())
-            {
-                ledger.occupy(range, learner);
+            if let Some(movement) = learner.filter(|_| ledger.has_majority(range.replicas())) {
+                movement.newcomers().for_each(|learner| ledger.occupy(range, learner));
             }
         }
         ledger
@@ -162,7 +172,7 @@ impl<'a> Ledger<'a> {
 
     /// For looking ahead to the end of all moves.
     pub fn without_caps(self) -> Self {
-        Self { moves_per_node: usize::MAX, ..self }
+        Self { moves_per_node: usize::MAX, moves_per_plan: usize::MAX, ..self }
     }
 
     pub fn with_seed(self, seed: u64) -> Self {
@@ -175,6 +185,10 @@ impl<'a> Ledger<'a> {
 
     pub fn close(self) -> Vec<Change> {
         self.changes
+    }
+
+    pub fn destinations(self) -> Vec<(RangeId, Nodes)> {
+        self.started.into_iter().collect()
     }
 
     fn find_successors(&mut self) {
@@ -196,18 +210,22 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn shape(&self, range: &Range) -> Shape {
-        if range.is_system() { self.system_shape } else { self.data_shape }
+        if range.is_system() { self.shapes[self.system_replicas] } else { self.data_shape }
     }
 
-    pub fn in_zone(&self, set: &Nodes, zone: Zone) -> usize {
-        set.iter().filter(|&&node| self[node].zone == zone).count()
+    /// What a range should look like for as long as it has these replicas, be they too many or too few.
+    pub fn shape_of(&self, set: &Nodes) -> Shape {
+        self.shapes[set.len().min(SYSTEM_REPLICAS_MAX)]
     }
 
-    /// How many of the set's replicas are beyond their zone's limit.
+    pub fn places(&self, set: &Nodes) -> smallvec::SmallVec<[Place; 6]> {
+        set.iter().map(|&node| self[node].place).collect()
+    }
+
+    /// How far the set's replicas are beyond the limits of their regions and zones.
     pub fn crowding(&self, set: &Nodes, shape: Shape) -> usize {
-        let zones: smallvec::SmallVec<[Zone; 6]> = set.iter().map(|&node| self[node].zone).collect();
-        let earlier = |index: usize| zones[..index].iter().filter(|&&zone| zone == zones[index]).count();
-        (0..zones.len()).filter(|&index| earlier(index) >= shape.per_zone).count()
+        let places = self.places(set);
+        (0..places.len()).map(|index| shape.crowding_by(places[index], &places[..index])).sum()
     }
 
     pub fn has_majority(&self, set: &Nodes) -> bool {
@@ -254,7 +272,7 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.started.len() >= MOVES_PER_PLAN
+        self.started.len() >= self.moves_per_plan
     }
 
     pub fn can_receive(&self, account: &Account) -> bool {
@@ -267,7 +285,7 @@ impl<'a> Ledger<'a> {
 
     /// Whether the range can begin a move of any kind.
     pub fn check_movable(&self, range: &Range) -> Result<(), Obstacle> {
-        if range.step().is_some() || self.started.contains(&range.id) {
+        if range.step().is_some() || self.started.contains_key(&range.id) {
             return Err(Obstacle::Busy);
         }
         self.has_majority(range.replicas()).then_some(()).ok_or(Obstacle::NoMajority)
@@ -278,30 +296,33 @@ impl<'a> Ledger<'a> {
         range.replicas().iter().map(|&node| &self[node]).find(|account| !self.can_send(account))
     }
 
-    pub fn start(&mut self, Prospect { range, from, to, reason }: Prospect) {
+    pub fn start(&mut self, prospect: Prospect) {
+        let (Prospect { range, from, to, second, reason }, set) = (prospect, prospect.destination());
         let (load, usage) = (usize::from(!range.is_system()), self.map.gauge(range.id).usage);
         *self.set_changes.entry(range.destination()).or_default() -= load as isize;
-        *self.set_changes.entry(replace(&range.destination(), from, to)).or_default() += load as isize;
-        if let Some(from) = from {
+        *self.set_changes.entry(set.clone()).or_default() += load as isize;
+        for from in from.into_iter().chain(from.and(second)) {
             let owner =
                 if let Succession::Successor(successor) = self[from].succession { successor } else { from };
             self.account(from).is_shedding |= reason == Reason::Load;
             self.account(owner).load -= load;
             self.account(owner).usage = self[owner].usage - usage;
         }
-        if let Some(to) = to {
+        for to in to.into_iter().chain(to.and(second)) {
             self.account(to).load += load;
             self.account(to).usage = self[to].usage + usage;
             self.occupy(range, to);
-            let set = replace(range.replicas(), from, Some(to));
             for &node in &set {
                 if let Some(peers) = self.account(node).peers.get_mut() {
                     peers.extend(&set);
                 }
             }
         }
-        self.started.insert(range.id);
-        self.propose(Change::Move { range: range.id, from, to, reason });
+        self.started.insert(range.id, set);
+        self.propose(match second {
+            Some(second) => Change::MovePair { range: range.id, from, to, second, reason },
+            None => Change::Move { range: range.id, from, to, reason },
+        });
     }
 
     pub fn propose(&mut self, change: Change) {

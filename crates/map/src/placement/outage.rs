@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Health, Map, Member};
+use crate::{Health, Map, Member, Site};
 
 /// More than one node in this many is a large share.
 const LARGE_SHARE: usize = 5;
@@ -13,8 +13,8 @@ const LARGE_SHARE: usize = 5;
 /// Why the autopilot holds back.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Outage {
-    #[error("{quiet} of the {nodes} nodes in zone {zone} are quiet")]
-    Zone { zone: String, quiet: usize, nodes: usize },
+    #[error("{quiet} of the {nodes} nodes in {site} are quiet")]
+    Site { site: String, quiet: usize, nodes: usize },
     #[error("{quiet} of {nodes} nodes are quiet")]
     Widespread { quiet: usize, nodes: usize },
 }
@@ -27,16 +27,24 @@ pub fn outage(map: &Map) -> Option<Outage> {
     };
     map.unsettled_members().filter(|member| is_quiet(member) && counts(member)).nth(1)?;
 
-    let mut zones = BTreeMap::<&str, (usize, usize)>::new();
+    let is_judged = |site: &Site| match site {
+        Site::Region(_) => map.version().has_regions(),
+        Site::Zone(_) => true,
+        Site::Node(_) => false,
+    };
+    let (mut sites, mut all) = (BTreeMap::<Site, (usize, usize)>::new(), (0, 0));
     for member in map.members().filter(|member| counts(member)) {
-        let (quiet, nodes) = zones.entry(&member.profile.zone).or_default();
-        *quiet += usize::from(is_quiet(member));
-        *nodes += 1;
+        let count =
+            |(quiet, nodes): &mut _| (*quiet, *nodes) = (*quiet + usize::from(is_quiet(member)), *nodes + 1);
+        Site::around(&member.profile)
+            .filter(is_judged)
+            .for_each(|site| count(sites.entry(site).or_default()));
+        count(&mut all);
     }
-    let silenced = zones.iter().find(|(_, (quiet, nodes))| *quiet > 1 && quiet * 2 > *nodes);
-    if let Some((&zone, &(quiet, nodes))) = silenced {
-        return Some(Outage::Zone { zone: zone.into(), quiet, nodes });
+    let silenced = sites.iter().find(|(_, (quiet, nodes))| *quiet > 1 && quiet * 2 > *nodes);
+    if let Some((site, &(quiet, nodes))) = silenced {
+        return Some(Outage::Site { site: site.to_string(), quiet, nodes });
     }
-    let (quiet, nodes) = zones.values().fold((0, 0), |sum, zone| (sum.0 + zone.0, sum.1 + zone.1));
+    let (quiet, nodes) = all;
     (quiet * LARGE_SHARE > nodes).then_some(Outage::Widespread { quiet, nodes })
 }

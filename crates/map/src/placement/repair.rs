@@ -39,22 +39,21 @@ impl<'a> Ledger<'a> {
         self.check_movable(range)?;
         let replicas = range.replicas();
         let wanted = self.shape(range).replicas;
-        let resize = |from, to| Prospect { range, from, to, reason: Reason::ReplicaCount };
-        if replicas.len() <= wanted
-            && let Some(source) = self.busy_source(range)
-        {
-            return Err(Obstacle::NoSlot(source.member.profile.name.clone()));
+        let busy = self.busy_source(range).map(|source| Obstacle::NoSlot(source.member.profile.name.clone()));
+        if let Some(busy) = busy.clone().filter(|_| replicas.len() <= wanted) {
+            return Err(busy);
         }
         let prospect = match self.leaver(range)? {
             Some((node, reason)) => self.replacement(range, node, reason)?,
-            None if replicas.len() > wanted => resize(Some(self.spare(range)), None),
-            None if replicas.len() < wanted => {
-                resize(None, Some(self.target(range, None, Reason::ReplicaCount)?))
-            }
+            None if replicas.len() > wanted => self.shrinkage(range, None, Reason::ReplicaCount),
+            None if replicas.len() < wanted => self.growth(range)?,
             None => return Ok(None),
         };
+        if let Some(busy) = prospect.to.and(busy) {
+            return Err(busy);
+        }
         self.check_not_first_to_replacement(&prospect)?;
-        let can_end = self.has_majority(&replace(replicas, prospect.from, prospect.to));
+        let can_end = self.has_majority(&prospect.destination());
         can_end.then_some(Some(prospect)).ok_or(Obstacle::NoMajority)
     }
 
@@ -88,7 +87,8 @@ impl<'a> Ledger<'a> {
         node: NodeId,
         reason: Reason,
     ) -> Result<Prospect<'a>, Obstacle> {
-        let (replicas, shape, from) = (range.destination(), self.shape(range), Some(node));
+        let (replicas, from) = (range.destination(), Some(node));
+        let shape = self.shape_of(&replicas);
         let suits = |successor| {
             !replicas.contains(&successor)
                 && !range.aborted_moves.bars(successor)
@@ -96,14 +96,22 @@ impl<'a> Ledger<'a> {
                     <= self.crowding(&replicas, shape)
         };
         let to = match self[node].succession {
-            _ if replicas.len() > shape.replicas => None,
             Succession::Successor(successor) if suits(successor) => {
-                Some(self.vacancy(self.stand_in(range, node, suits).unwrap_or(&self[successor]))?)
+                self.vacancy(self.stand_in(range, node, suits).unwrap_or(&self[successor]))
             }
-            _ => Some(self.target(range, from, reason)?),
+            _ => self.target(range, from, reason),
         };
-        let from = to.and_then(|to| self.map.seat_of(to, &replicas)).or(from);
-        Ok(Prospect { range, from, to, reason })
+        if replicas.len() > self.shape(range).replicas {
+            // Where the rest would crowd a zone, the replica is replaced first, if it can be.
+            let shrinkage = self.shrinkage(range, from, reason);
+            let crowds =
+                shrinkage.second.is_some() && self.crowding(&shrinkage.destination(), self.shape(range)) > 0;
+            if !crowds || !matches!(to, Ok(_) | Err(Obstacle::NoSlot(_))) {
+                return Ok(shrinkage);
+            }
+        }
+        let to = to?;
+        Ok(Prospect::new(range, self.map.seat_of(to, &replicas).or(from), Some(to), reason))
     }
 
     /// R19: a system range of three that passes between two folders of one node needs both, if another of its

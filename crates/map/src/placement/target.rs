@@ -1,6 +1,6 @@
 //! Which node gains a replica, and which loses one, whatever the reason for the move.
 //!
-//! Zones come first, then load. Among nodes whose loads are within the slack, those that already
+//! Regions and zones come first, then load. Among nodes whose loads are within the slack, those that already
 //! share ranges with the other replicas win, which keeps the number of replica sets down.
 
 use std::cmp::Reverse;
@@ -10,13 +10,23 @@ use tessera_model::NodeId;
 use super::Obstacle;
 use super::account::{Account, Measure};
 use super::ledger::Ledger;
-use crate::{Range, Reason, replace};
+use crate::{Nodes, Range, Reason, replace};
 
 impl Ledger<'_> {
     /// The node that should take the place of `from`, or be added if there is none.
     pub fn target(&self, range: &Range, from: Option<NodeId>, reason: Reason) -> Result<NodeId, Obstacle> {
-        let replicas = range.destination();
-        let others = replace(&replicas, from, None);
+        self.target_for(range, &range.destination(), from, reason)
+    }
+
+    /// The same, if the range had these replicas.
+    pub fn target_for(
+        &self,
+        range: &Range,
+        replicas: &Nodes,
+        from: Option<NodeId>,
+        reason: Reason,
+    ) -> Result<NodeId, Obstacle> {
+        let others = replace(replicas, from, None);
         let mut targets: Vec<_> =
             self.accounts.iter().filter(|a| a.takes_ranges() && !replicas.contains(&a.id())).collect();
         // One whose lost disk still has a seat can take only that, which `replacement` sees to.
@@ -27,20 +37,18 @@ impl Ledger<'_> {
             return Err(Obstacle::NoTarget);
         }
 
-        let zones: Vec<_> = others.iter().map(|&node| self[node].zone).collect();
-        let per_zone = self.shape(range).per_zone;
-        let fits = |account: &&Account| zones.iter().filter(|&&zone| zone == account.zone).count() < per_zone;
+        let shape = if from.is_some() { self.shape_of(replicas) } else { self.shape(range) };
+        let places = self.places(&others);
+        let crowding = |account: &Account| shape.crowding_by(account.place, &places);
         // A replica in a crowded zone is better than none, but a drain can afford to wait.
-        let could_fit = targets.iter().any(fits);
+        let could_fit = targets.iter().any(|account| crowding(account) == 0);
         targets.retain(|account| !range.aborted_moves.bars(account.id()));
-        if targets.iter().any(fits) {
-            targets.retain(fits);
-        } else if !matches!(reason, Reason::LostDisk | Reason::NodeDown) && !range.is_system() {
+        let least = targets.iter().map(|account| crowding(account)).min();
+        if least != Some(0) && !matches!(reason, Reason::LostDisk | Reason::NodeDown) {
             return Err(if could_fit { Obstacle::TurnedBack } else { Obstacle::ZoneDown });
         }
-        if targets.is_empty() {
-            return Err(Obstacle::TurnedBack);
-        }
+        let least = least.ok_or(Obstacle::TurnedBack)?;
+        targets.retain(|account| crowding(account) == least);
 
         // A drain can also wait for a node that has time for the range.
         let has_time =

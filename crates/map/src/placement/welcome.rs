@@ -104,9 +104,15 @@ impl<'a> Ledger<'a> {
             return vec![];
         }
         let staying = self.accounts.iter().filter(|account| account.stays());
-        let zone_load: usize = staying.clone().filter(|a| a.zone == receiver.zone).map(|a| a.load).sum();
-        let zone_is_full = zone_load >= self.map.census().data_ranges() * self.data_shape.per_zone;
-        let pool = staying.filter(|account| !zone_is_full || account.zone == receiver.zone);
+        let is_full = |is_inside: &dyn Fn(&Account) -> bool, limit: usize| {
+            let load: usize = staying.clone().filter(|account| is_inside(account)).map(|a| a.load).sum();
+            load >= self.map.census().data_ranges() * limit
+        };
+        let in_zone = |account: &Account| account.place == receiver.place;
+        let in_region = |account: &Account| account.place.shares_region(receiver.place);
+        let zone_is_full = is_full(&in_zone, self.data_shape.per_zone);
+        let region_is_full = is_full(&in_region, self.data_shape.per_region);
+        let pool = staying.filter(|a| (!zone_is_full || in_zone(a)) && (!region_is_full || in_region(a)));
 
         // A share is rounded up only to take an excess that the other joining nodes have no room for.
         let excess = |account: &Account| account.load.saturating_sub(account.share.most);
@@ -154,7 +160,7 @@ impl<'a> Ledger<'a> {
             && !range.aborted_moves.bars(receiver.id())
             && replicas.iter().all(|&node| self[node].stays())
             && crowding(&replace(&replicas, from, to)) <= crowding(&replicas).saturating_sub(1);
-        allowed.then_some(Prospect { range, from, to, reason: Reason::NewNode })
+        allowed.then_some(Prospect::new(range, from, to, Reason::NewNode))
     }
 
     pub fn crowded(&self) -> Vec<&'a Range> {
@@ -166,21 +172,22 @@ impl<'a> Ledger<'a> {
     /// others, so a range may be crowded even with the receiver in it. Then another node helps out.
     fn decrowding(&self, receiver: &Account, crowded: &[&'a Range]) -> Next<'a> {
         let is_emptier =
-            |a: &Account| a.is_joining() && a.up && a.zone == receiver.zone && a.load < receiver.load;
+            |a: &Account| a.is_joining() && a.up && a.place == receiver.place && a.load < receiver.load;
         let defers = LazyCell::new(|| receiver.surplus() >= 0 && self.accounts.iter().any(is_emptier));
         let mut next = Next::Nothing;
         for &range in crowded {
             let replicas = range.replicas();
             let has_it = replicas.contains(&receiver.id());
-            let has_its_zone = self.in_zone(replicas, receiver.zone) >= self.shape(range).per_zone;
-            if !has_it && (has_its_zone || range.aborted_moves.bars(receiver.id())) {
+            let from = Some(self.spare(range));
+            let others = self.places(&replace(replicas, from, None));
+            let fits = self.shape(range).crowding_by(receiver.place, &others) == 0;
+            if !has_it && (!fits || range.aborted_moves.bars(receiver.id())) {
                 continue;
             }
             next = Next::Wait;
             if !self.is_ready(range) || replicas.iter().any(|&node| !self[node].stays()) {
                 continue;
             }
-            let from = Some(self.spare(range));
             let to = if has_it {
                 self.target(range, from, Reason::Zones).ok()
             } else {
@@ -188,7 +195,7 @@ impl<'a> Ledger<'a> {
             };
             let crowding = |set| self.crowding(set, self.shape(range));
             if to.is_some() && crowding(&replace(replicas, from, to)) < crowding(replicas) {
-                return Next::Take(Prospect { range, from, to, reason: Reason::Zones });
+                return Next::Take(Prospect::new(range, from, to, Reason::Zones));
             }
         }
         next

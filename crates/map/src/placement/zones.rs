@@ -1,15 +1,64 @@
-//! The arithmetic of zones: how many replicas of a range one zone may have, and what that makes
-//! each node's fair share. Zones come before evenness, so a small zone's nodes carry more.
+//! The arithmetic of zones and regions: how many replicas of a range each may have, and what that makes
+//! each node's fair share. They come before evenness, so the nodes of a small one carry more.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
+
+use crate::Profile;
 
 /// Numbers the zones, from 0.
 pub(super) type Zone = usize;
+/// Numbers the regions, from 0.
+pub(super) type Region = usize;
+/// What a zone takes for a unit of its weight, as a fraction.
+type Rate = (usize, usize);
 
-#[derive(Default)]
+/// Where a node stands.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub region: Option<Region>,
+    pub zone: Zone,
+}
+
+impl Place {
+    pub fn shares_region(self, other: Self) -> bool {
+        self.region.is_some() && self.region == other.region
+    }
+}
+
+/// What a range should look like.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub replicas: usize,
+    pub per_region: usize,
+    pub per_zone: usize,
+}
+
+impl Shape {
+    /// A replica too many in a region is worse than any number of them in zones.
+    const REGION_WEIGHT: usize = 8;
+
+    /// How much one more replica in this place would crowd a range that has the others. Zero if it fits.
+    pub fn crowding_by(self, place: Place, others: &[Place]) -> usize {
+        let in_region = others.iter().filter(|other| other.shares_region(place)).count();
+        let in_zone = others.iter().filter(|other| other.zone == place.zone).count();
+        Self::REGION_WEIGHT * usize::from(in_region >= self.per_region)
+            + usize::from(in_zone >= self.per_zone)
+    }
+
+    /// Whether it outlasts the loss of any region, and that of any zone.
+    pub fn tolerance(self) -> (bool, bool) {
+        (self.per_region <= self.replicas / 2, self.per_zone <= self.replicas / 2)
+    }
+}
+
 pub(super) struct Zones<'a> {
-    numbers: BTreeMap<&'a str, Zone>,
+    heeds_regions: bool,
+    places: BTreeMap<&'a str, Place>,
+    region_numbers: BTreeMap<&'a str, Region>,
+    /// The zones of each region.
+    regions: Vec<Vec<Zone>>,
+    /// Those that are in none.
+    loose: Vec<Zone>,
     /// How many nodes in each zone can take ranges.
     sizes: Vec<usize>,
 }
@@ -22,16 +71,31 @@ pub(super) struct Share {
 }
 
 impl<'a> Zones<'a> {
-    /// Notes one node, and gives the number of its zone.
-    pub fn add(&mut self, name: &'a str, takes_ranges: bool) -> Zone {
-        let zone = *self.numbers.entry(name).or_insert(self.sizes.len());
-        self.sizes.resize(self.numbers.len(), 0);
-        self.sizes[zone] += usize::from(takes_ranges);
-        zone
+    pub fn new(heeds_regions: bool) -> Self {
+        let (places, region_numbers) = Default::default();
+        Self { heeds_regions, places, region_numbers, regions: vec![], loose: vec![], sizes: vec![] }
+    }
+
+    /// Notes one node.
+    pub fn add(&mut self, profile: &'a Profile, takes_ranges: bool) -> Place {
+        let place = *self.places.entry(&profile.zone).or_insert_with(|| {
+            let (name, zone) = (profile.region().filter(|_| self.heeds_regions), self.sizes.len());
+            let region = name.map(|name| *self.region_numbers.entry(name).or_insert(self.regions.len()));
+            self.regions.resize(self.region_numbers.len(), vec![]);
+            region.map_or(&mut self.loose, |region| &mut self.regions[region]).push(zone);
+            self.sizes.push(0);
+            Place { region, zone }
+        });
+        self.sizes[place.zone] += usize::from(takes_ranges);
+        place
     }
 
     pub fn count(&self) -> usize {
         self.sizes.len()
+    }
+
+    pub fn region_count(&self) -> usize {
+        self.regions.len()
     }
 
     /// How many can take ranges.
@@ -39,35 +103,58 @@ impl<'a> Zones<'a> {
         self.sizes.iter().sum()
     }
 
-    /// The lowest limit on one zone's replicas under which a range still finds enough nodes.
-    pub fn limit(&self, replicas: usize) -> usize {
-        let enough = |limit: &usize| self.sizes.iter().map(|size| size.min(limit)).sum::<usize>() >= replicas;
-        (1..replicas).find(enough).unwrap_or(replicas)
+    /// The lowest limits under which a range still finds enough nodes, first on regions and then on zones.
+    ///
+    /// Nodes without a region do not lower the first. While a cluster is given regions node by node, every range
+    /// would otherwise need a replica on the last one.
+    pub fn shape(&self, replicas: usize) -> Shape {
+        let room =
+            |zones: &[Zone], limit| zones.iter().map(|&zone| self.sizes[zone].min(limit)).sum::<usize>();
+        let in_regions = |per_region, per_zone| {
+            self.regions.iter().map(|zones| room(zones, per_zone).min(per_region)).sum::<usize>()
+        };
+        let lowest = |room: &dyn Fn(usize) -> usize| {
+            (1..replicas).find(|&limit| room(limit) >= replicas).unwrap_or(replicas)
+        };
+        let per_region = lowest(&|limit| in_regions(limit, replicas));
+        let per_zone = lowest(&|limit| in_regions(per_region, limit) + room(&self.loose, limit));
+        Shape { replicas, per_region, per_zone }
     }
 
     /// The share of a node in each zone.
     pub fn shares(&self, ranges: usize, replicas: usize) -> Vec<Share> {
-        let share =
-            |(slots, nodes): (usize, usize)| Share { least: slots / nodes, most: slots.div_ceil(nodes) };
+        let share = |(slots, nodes): Rate| Share { least: slots / nodes, most: slots.div_ceil(nodes) };
         self.rates(ranges, replicas, &self.sizes).into_iter().map(share).collect()
     }
 
-    /// What each zone takes for a unit of its weight, as a fraction. What heavy zones may not take is divided among the rest.
-    pub fn rates(&self, whole: usize, replicas: usize, weights: &[usize]) -> Vec<(usize, usize)> {
-        let limit = self.limit(replicas);
-        let mut heaviest_first: Vec<Zone> = (0..self.count()).filter(|&zone| weights[zone] > 0).collect();
-        heaviest_first.sort_by_key(|&zone| Reverse(weights[zone] * limit / limit.min(self.sizes[zone])));
-        let (mut slots, mut rest) = (whole * replicas, weights.iter().sum::<usize>());
-        let mut rates = vec![(0, 1); self.count()];
-        for zone in heaviest_first {
-            let (weight, room) = (weights[zone], whole * limit.min(self.sizes[zone]));
-            if room as u128 * rest as u128 <= slots as u128 * weight as u128 {
-                rates[zone] = (room, weight);
-                (slots, rest) = (slots - room, rest - weight);
-            } else {
-                rates[zone] = (slots, rest);
-            }
+    /// What heavy zones and regions may not take is divided among the rest.
+    pub fn rates(&self, whole: usize, replicas: usize, weights: &[usize]) -> Vec<Rate> {
+        let shape = self.shape(replicas);
+        let most = |(&size, &weight): (&usize, &usize)| match weight {
+            0 => (0, 1),
+            _ => (whole * shape.per_zone.min(size), weight),
+        };
+        let mut rates: Vec<_> = self.sizes.iter().zip(weights).map(most).collect();
+        for zones in &self.regions {
+            level(&mut rates, zones.clone(), whole * shape.per_region, weights);
         }
+        level(&mut rates, (0..self.count()).collect(), whole * replicas, weights);
         rates
+    }
+}
+
+/// Lowers the highest rates among the zones alike, until those take no more than the slots.
+fn level(rates: &mut [Rate], mut zones: Vec<Zone>, mut slots: usize, weights: &[usize]) {
+    let times = |one: usize, other: usize| one as u128 * other as u128;
+    let compare = |one: Rate, other: Rate| times(one.0, other.1).cmp(&times(other.0, one.1));
+    zones.sort_by(|&one, &other| compare(rates[one], rates[other]));
+    let mut rest = zones.iter().map(|&zone| weights[zone]).sum();
+    for zone in zones {
+        let (rate, weight) = (rates[zone], weights[zone]);
+        if compare(rate, (slots, rest)).is_le() {
+            (slots, rest) = (slots - (times(rate.0, weight) / rate.1 as u128) as usize, rest - weight);
+        } else {
+            rates[zone] = (slots, rest);
+        }
     }
 }

@@ -220,7 +220,7 @@ fn it_holds_back_when_a_zone_or_a_large_share_goes_quiet() {
     cluster.gauge_at_random();
     let mut widespread = Cluster { map: cluster.map.clone(), ..piloted(3, 1) };
     cluster.lose((3..=18).step_by(3));
-    assert_eq!(outage(&cluster.map), Some(Outage::Zone { zone: "zone0".into(), quiet: 6, nodes: 10 }));
+    assert_eq!(outage(&cluster.map), Some(Outage::Site { site: "zone zone0".into(), quiet: 6, nodes: 10 }));
     assert!(cluster.fly().is_empty());
     widespread.lose(10..17);
     assert_eq!(outage(&widespread.map), Some(Outage::Widespread { quiet: 7, nodes: 30 }));

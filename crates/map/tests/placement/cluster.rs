@@ -13,15 +13,19 @@ pub struct Cluster {
     pub down: BTreeSet<NodeId>,
     /// Nodes that are down without the planner knowing. Moves to them are turned back.
     pub silent: BTreeSet<NodeId>,
-    /// Moves of data ranges that were begun.
+    /// Moves of data ranges that were begun. That of a pair counts twice.
     pub moves: usize,
     pub rng: Rng,
 }
 
 pub fn candidate(name: &str, zone: usize, token: u64) -> Candidate {
+    candidate_in(name, &format!("zone{zone}"), token)
+}
+
+fn candidate_in(name: &str, zone: &str, token: u64) -> Candidate {
     let profile = Profile {
         name: name.into(),
-        zone: format!("zone{zone}"),
+        zone: zone.into(),
         peer_address: format!("{name}:1").into(),
         client_address: format!("{name}:2").into(),
         http_address: format!("{name}:3").into(),
@@ -36,7 +40,7 @@ pub fn key(number: usize) -> Key {
 /// The change with which a range's replicas would take it to its next step.
 pub fn progress(range: &Range) -> Option<Change> {
     match range.step()? {
-        Step::Copying => Some(Change::Filled(range.id, range.movement.as_ref()?.since)),
+        Step::Copying => range.learners().find_map(|learner| range.learned(learner, None)),
         _ => Some(Change::Settled(range.current[0].id)),
     }
 }
@@ -44,8 +48,14 @@ pub fn progress(range: &Range) -> Option<Change> {
 impl Cluster {
     /// Node `n` is in zone `n % zones`.
     pub fn found(nodes: u32, zones: usize, ranges: usize, replicas: usize) -> Self {
-        let founder = |n: u32| candidate(&format!("n{n}"), n as usize % zones, n.into());
-        let founders: Vec<_> = (1..=nodes).map(founder).collect();
+        let zones = Vec::from_iter((1..=nodes).map(|n| format!("zone{}", n as usize % zones)));
+        Self::found_in(&zones, ranges, replicas)
+    }
+
+    /// It has a node for each entry.
+    pub fn found_in(zones: &[impl AsRef<str>], ranges: usize, replicas: usize) -> Self {
+        let founder = |(n, zone): (u64, _)| candidate_in(&format!("n{n}"), AsRef::as_ref(zone), n);
+        let founders: Vec<_> = (1..).zip(zones).map(founder).collect();
         let layout = founding_layout(&founders, &Vec::from_iter((1..ranges).map(key)), replicas);
         let map = Map::found(ClusterId(1), Settings { replicas, ..Settings::default() }, founders, layout);
         Self { map, down: BTreeSet::new(), silent: BTreeSet::new(), moves: 0, rng: Rng::with_seed(1) }
@@ -66,9 +76,13 @@ impl Cluster {
     }
 
     pub fn join(&mut self, zone: usize) -> NodeId {
+        self.join_in(&format!("zone{zone}"))
+    }
+
+    pub fn join_in(&mut self, zone: &str) -> NodeId {
         let id = self.map.last_node().next();
         self.make(Change::Join {
-            candidate: candidate(&format!("n{id}"), zone, id.0.into()),
+            candidate: candidate_in(&format!("n{id}"), zone, id.0.into()),
             vacancy: self.map.vacancy(&format!("n{id}")),
         });
         id
@@ -92,15 +106,20 @@ impl Cluster {
         let changes = self.plan();
         assert!(self.offer(&changes), "a fresh plan was refused: {changes:?}");
         for change in &changes {
-            let &Change::Move { range, to, .. } = change else { continue };
+            let (Change::Move { range, .. } | Change::MovePair { range, .. }) = *change else { continue };
             let range = self.map.range(range).unwrap();
-            self.moves += usize::from(!range.is_system());
-            let Some(to) = to else { continue };
-            assert!(!self.down.contains(&to), "{change:?} has a target that is down");
+            let replicas = if matches!(change, Change::MovePair { .. }) { 2 } else { 1 };
+            self.moves += if range.is_system() { 0 } else { replicas };
+            if range.learners().next().is_none() {
+                continue;
+            }
             let cap = self.map.settings().moves_per_node;
             let copies =
-                || self.map.moving().filter(|range| range.learner().is_some() && self.is_live(range));
-            assert!(copies().filter(|range| range.learner() == Some(to)).count() <= cap);
+                || self.map.moving().filter(|range| range.learners().next().is_some() && self.is_live(range));
+            for to in range.learners() {
+                assert!(!self.down.contains(&to), "{change:?} has a target that is down");
+                assert!(copies().filter(|range| range.is_learner(to)).count() <= cap);
+            }
             for source in range.replicas().iter().filter(|&&node| self.is_up(node)) {
                 assert!(copies().filter(|range| range.replicas().contains(source)).count() <= 2 * cap);
             }
@@ -110,12 +129,9 @@ impl Cluster {
 
     /// Takes about half of the moves a step further.
     pub fn advance_moves(&mut self) {
-        let step = |range: &Range| match range.learner() {
-            Some(learner) if self.silent.contains(&learner) => range
-                .movement
-                .as_ref()
-                .map(|movement| Change::TurnBack(range.id, movement.since, Cause::Silent)),
-            _ => progress(range),
+        let step = |range: &Range| match range.learners().find(|learner| self.silent.contains(learner)) {
+            Some(learner) => range.learned(learner, Some(Cause::Silent)),
+            None => progress(range),
         };
         let mut changes: Vec<_> = self.map.moving().filter_map(|range| step(range)).collect();
         changes.retain(|_| self.rng.bool());

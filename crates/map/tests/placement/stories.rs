@@ -263,7 +263,7 @@ fn a_lost_member_changes_places_with_its_replacement_until_its_name_is_removed()
     let mut cluster = Cluster::found(4, 1, 4, 3);
     let replacement = cluster.wipe(FIRST);
     cluster.follow_plan();
-    let copying = cluster.map.moving().find(|range| range.learner() == Some(replacement)).unwrap();
+    let copying = cluster.map.moving().find(|range| range.is_learner(replacement)).unwrap();
     let filled = Change::Filled(copying.id, copying.movement.as_ref().unwrap().since);
     let homecoming = Change::Return(FIRST, cluster.map.rejoin_right(FIRST).unwrap().since);
     cluster.make(homecoming.clone());

@@ -1,6 +1,5 @@
 //! The map must outlast the loss of any one zone, wherever the nodes allow that, and with the autopilot off.
 
-use tessera_map::placement::vital_zone;
 use tessera_map::{Change, Health, Reason, SettingsChange};
 use tessera_model::NodeId;
 
@@ -10,7 +9,7 @@ use crate::cluster::Cluster;
 #[track_caller]
 fn settled_replicas(cluster: &mut Cluster) -> usize {
     cluster.settle();
-    assert_eq!(vital_zone(&cluster.map, cluster.map.system_range()), None);
+    assert_eq!(cluster.map.vital_sites(cluster.map.system_range()), []);
     cluster.map.system_range().replicas().len()
 }
 
@@ -79,7 +78,7 @@ fn a_refill_ends_with_it_whole_and_spread() {
             cluster.advance_moves();
             cluster.follow_plan();
         }
-        let other = cluster.map.system_range().learner().filter(|node| node.0 as usize <= 3 + added.len());
+        let other = cluster.map.system_range().learners().find(|node| node.0 as usize <= 3 + added.len());
         match (other, seed % 3) {
             (Some(other), 0) => _ = cluster.silent.insert(other),
             (Some(other), 1) => cluster.make(Change::Drain(other)),

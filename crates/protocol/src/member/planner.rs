@@ -164,7 +164,7 @@ impl Member {
         // Silence lasts until a probe is answered, so the next plan knows more than this one.
         let silent: Vec<_> =
             context.node.links.iter().map(|(node, _)| node).filter(|&node| context.is_quiet(node)).collect();
-        let learners = map.moving().filter_map(|range| range.learner());
+        let learners = map.moving().flat_map(|range| range.learners());
         silent.into_iter().chain(learners).for_each(|node| context.suspect(node));
         self.hold_back_resizing(&mut changes, rank == 0);
         if rank == 0 && changes.is_empty() {
@@ -189,7 +189,10 @@ impl Member {
         let system = context.map.system_range();
         let size = LazyCell::new(|| placement::system_size(&context.map));
         changes.retain(|change| match *change {
-            Change::Move { range, to, reason: Reason::ReplicaCount, .. } if range == system.id => {
+            Change::Move { range, to, reason: Reason::ReplicaCount, .. }
+            | Change::MovePair { range, to, reason: Reason::ReplicaCount, .. }
+                if range == system.id =>
+            {
                 if to.is_some() {
                     return system.replicas().len() < *size && self.planner.regrowth.is_due(context);
                 }

@@ -7,7 +7,7 @@
 //! A replica that cannot hear the learner may itself be the one that is failing. So it only tells the other
 //! replicas, and the move is turned back when a majority of them say the same. A learner that is stranded, since it
 //! hears too few of them, counts as silent to those that it does hear. Only time in which a replica runs, and is not
-//! stranded itself, counts against the learner.
+//! stranded itself, counts against the learner. Of two learners, either one's silence turns the move back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -62,17 +62,18 @@ impl Stepper {
     /// Probes the learner, and tells the other replicas again and again while it stays silent.
     pub fn watch_learner(&mut self, context: &mut Context, group: &Group) {
         let (range, me, now) = (&group.range, context.me, context.now());
-        let (Some(Step::Copying), &Some(Move { to: Some(to), since, .. })) = (range.step(), &range.movement)
-        else {
+        let (Some(Step::Copying), &Some(Move { since, .. })) = (range.step(), &range.movement) else {
             return;
         };
-        context.suspect(to);
+        range.learners().for_each(|to| context.suspect(to));
         let elapsed = (now - std::mem::replace(&mut self.watched_at, now)).min(context.timing.longest_tick());
-        let can_judge = to != me && !context.is_stranded(me, range.id);
+        let can_judge = !range.is_learner(me) && !context.is_stranded(me, range.id);
         let add_if = |goes_on, so_far| if goes_on { so_far + elapsed } else { Duration::ZERO };
         self.watched = add_if(can_judge, self.watched);
-        self.learner_stranded = add_if(context.is_stranded(to, range.id), self.learner_stranded);
-        let silence = context.absence(to).max(self.learner_stranded).min(self.watched);
+        let is_stranded = range.learners().any(|to| context.is_stranded(to, range.id));
+        self.learner_stranded = add_if(is_stranded, self.learner_stranded);
+        let absences = range.learners().map(|to| context.absence(to));
+        let silence = absences.fold(self.learner_stranded, Duration::max).min(self.watched);
         if silence < context.timing.learner {
             self.silent_to.remove(&me);
         } else if self.silent_to.get(&me).is_none_or(|&at| now - at >= context.timing.step_pause()) {
@@ -98,21 +99,24 @@ impl Stepper {
         is_ready: impl FnOnce(&Context) -> bool,
     ) -> Option<Change> {
         let (range, current) = (&group.range, group.range.current[0].id);
-        match (range.step(), &range.movement) {
-            (None, _) => {
+        match range.step() {
+            None => {
                 let is_replaceable = catch_up.failure().is_some() && context.map.settings().autopilot.repair;
                 is_replaceable.then_some(Change::ReplaceLagging(current, context.me))
             }
-            (Some(Step::Copying), &Some(Move { to, since, .. })) => match (to?, catch_up.failure()) {
-                (to, _) if to != context.me => {
-                    let is_recent = |at: &Instant| context.now() - *at < context.timing.complaint_memory();
-                    let complains = |node| self.silent_to.get(&node).is_some_and(is_recent);
-                    let is_gone = majority(range.replicas(), complains) || !context.map.is_present(to);
-                    is_gone.then_some(Change::TurnBack(range.id, since, Cause::Silent))
-                }
-                (_, Some(cause)) => Some(Change::TurnBack(range.id, since, cause)),
-                (_, None) => is_ready(context).then_some(Change::Filled(range.id, since)),
-            },
+            Some(Step::Copying) if range.is_learner(context.me) => {
+                let failure = catch_up.failure();
+                range.learned(context.me, failure).filter(|_| failure.is_some() || is_ready(context))
+            }
+            Some(Step::Copying) => {
+                let to = range.learners().max_by_key(|&to| {
+                    (!context.map.is_present(to), context.is_stranded(to, range.id), context.absence(to))
+                })?;
+                let is_recent = |at: &Instant| context.now() - *at < context.timing.complaint_memory();
+                let complains = |node| self.silent_to.get(&node).is_some_and(is_recent);
+                let is_gone = majority(range.replicas(), complains) || !context.map.is_present(to);
+                range.learned(to, Some(Cause::Silent)).filter(|_| is_gone)
+            }
             _ => {
                 // R10: a quorum of the generation that stays has forgotten the closing ones whole. So each of
                 // their attempts is invalid, or applied there and in all its other ranges (H1, H2).
@@ -127,7 +131,12 @@ impl Stepper {
     pub fn propose(&mut self, context: &mut Context, group: &Group, change: Option<Change>) {
         let Some(change) = change else { return self.due_since = None };
         // What every holder can see, they ask for one after another.
-        let is_common = matches!(change, Change::Settled(_) | Change::TurnBack(_, _, Cause::Silent));
+        let is_common = matches!(
+            change,
+            Change::Settled(_)
+                | Change::TurnBack(_, _, Cause::Silent)
+                | Change::Learned { failure: Some(Cause::Silent), .. }
+        );
         let (now, rank) = (context.now(), if is_common { context.rank(group.holders()) } else { 0 });
         let due_since = *self.due_since.get_or_insert(now);
         let rested = self.proposed_at.is_none_or(|at| now - at >= context.timing.step_pause());
@@ -144,7 +153,7 @@ impl Stepper {
         Holdings { group, floors, records }: Holdings,
         shortage: Option<u64>,
     ) -> Option<Obstacle> {
-        let (range, step) = (&group.range, group.range.step()?);
+        let range = group.range.step().and(Some(&group.range))?;
         let silent = |nodes: Nodes| nodes.into_iter().filter(|&node| context.is_quiet(node)).collect();
         let closing = |id: &ShareId| range.closing.iter().any(|closing| closing.id == id.generation);
         Some(if self.due_since.is_some() {
@@ -153,7 +162,7 @@ impl Stepper {
             range.generations().find(|open| !open.quorum(|node| !context.is_quiet(node)))
         {
             Obstacle::Quorum(short.id, silent(short.voters()))
-        } else if let Some(learner) = range.learner().filter(|_| step == Step::Copying) {
+        } else if let Some(learner) = range.learners().find(|&node| range.learned(node, None).is_some()) {
             shortage.map_or(Obstacle::Copy(learner), |bytes| Obstacle::Room(context.me, bytes))
         } else if let Some(id) =
             records.unfinished().filter(closing).find(|&id| records[id].route().is_some())

@@ -42,6 +42,7 @@ pub struct Plan {
     /// The founders.
     pub nodes: usize,
     pub zones: usize,
+    pub regions: Option<std::num::NonZeroUsize>,
     pub base_port: u16,
     #[serde(default)]
     pub tls: bool,

@@ -93,7 +93,8 @@ pub fn indivisible_ranges(map: &Map) -> impl Iterator<Item = String> {
 impl PastMove {
     fn of(map: &Map, range: &Range) -> Option<Self> {
         let last = range.past_moves.latest().filter(|last| !last.turned_back)?;
-        let [from, to] = [last.from, last.to].map(|node| node.map(|node| name_of(map, node)));
+        let second = last.pair.map(|pair| format!(" and {}", name_of(map, pair.second))).unwrap_or_default();
+        let [from, to] = [last.from, last.to].map(|node| node.map(|node| name_of(map, node) + &second));
         let (reason, why) = (last.reason.to_string(), last.reason.explanation());
         Some(Self { epoch: last.since, range: range.id, from, to, reason, why })
     }

@@ -21,14 +21,16 @@ const LEAD_MAX: Duration = ms(2001);
 pub struct Clocks {
     /// The machines whose clocks have ever jumped.
     pub(super) wild: BTreeSet<MachineId>,
-    /// Some map had fewer than three zones, so that one of them might outvote the rest.
+    /// Some map had fewer than three zones, or did not heed their regions, so that one of them might outvote the rest.
     had_few_zones: bool,
 }
 
 impl Clocks {
     pub fn watch_map(&mut self, map: &Map) {
-        self.had_few_zones |=
-            map.members().map(|member| &member.profile.zone).collect::<BTreeSet<_>>().len() < 3;
+        let profiles = || map.members().map(|member| &member.profile);
+        self.had_few_zones |= BTreeSet::from_iter(profiles().map(|it| it.region().unwrap_or(&it.zone))).len()
+            < 3
+            || !map.version().has_regions() && profiles().any(|it| it.region().is_some());
     }
 }
 

@@ -225,8 +225,8 @@ fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() 
     let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
     plan.layout.last_mut().unwrap().1.truncate(3);
     let mut cluster = Script::traced(plan, Trace::default());
-    cluster.run_until(|cluster| cluster.map().system_range().learner().is_some());
-    let fifth = if cluster.map().system_range().learner() == Some(NodeId(4)) { 5 } else { 4 };
+    cluster.run_until(|cluster| cluster.map().system_range().step().is_some());
+    let fifth = if cluster.map().system_range().learners().next() == Some(NodeId(4)) { 5 } else { 4 };
     cluster.crash(fifth);
     cluster.run_for(ms(120_000));
     for _ in 0..6000 {

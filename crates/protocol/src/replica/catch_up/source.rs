@@ -182,7 +182,7 @@ impl LeftSources {
         source: NodeId,
         copy: &Odometer,
     ) -> bool {
-        let is_blamed = group.range.learner() == Some(context.me)
+        let is_blamed = group.range.is_learner(context.me)
             && group.range.movement.as_ref().is_some_and(|movement| movement.from == Some(source))
             && copy.bottleneck() == Bottleneck::Source
             && self.of(source).slowness.is_none();
@@ -206,7 +206,7 @@ pub(super) fn sources(context: &mut Context, group: &Group) -> Nodes {
 /// The holders that answer, and may have the rows.
 pub(super) fn answering(context: &Context, group: &Group) -> Nodes {
     let mut sources = group.others(context);
-    sources.retain(|node| !context.is_quiet(*node) && Some(*node) != group.range.learner());
+    sources.retain(|node| !context.is_quiet(*node) && !group.range.is_learner(*node));
     sources
 }
 
@@ -218,7 +218,7 @@ pub(super) fn leaver(
     refused_for: impl Fn(NodeId) -> Duration,
 ) -> Option<NodeId> {
     let &Move { from, reason, .. } = group.range.movement.as_ref()?;
-    let leaver = from.filter(|_| group.range.learner() == Some(context.me))?;
+    let leaver = from.filter(|_| group.range.is_learner(context.me))?;
     let is_expected = !matches!(reason, Reason::Damaged | Reason::Lagging)
         && context.map.is_present(leaver)
         && context.map.member(leaver)?.health == Health::Up

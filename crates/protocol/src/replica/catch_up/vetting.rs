@@ -33,7 +33,7 @@ impl Vetting {
     /// The source, and the keys that are to be compared next. `None` if the move may go on.
     pub fn next(&self, context: &Context, group: &Group) -> Option<(Option<NodeId>, Span)> {
         let range = &group.range;
-        let movement = range.movement.as_ref().filter(|_| range.learner() == Some(context.me))?;
+        let movement = range.movement.as_ref().filter(|_| range.is_learner(context.me))?;
         let is_the_leavers = self.source.is_some() && self.source == movement.from;
         let can_judge = !context.map.version_at(movement.since).has_marked_learners()
             && movement.reason != Reason::Damaged

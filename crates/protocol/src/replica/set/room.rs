@@ -55,6 +55,6 @@ impl Replica {
             && !self.is_current()
             && !self.catch_up.is_outvoted()
             && self.catch_up.lacks_room_beside_its_rows()
-            && self.group.range.learner() != Some(context.me)
+            && !self.group.range.is_learner(context.me)
     }
 }

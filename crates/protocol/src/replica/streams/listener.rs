@@ -111,7 +111,7 @@ impl Listener<'_> {
         let Self { streams, group, floors, records, .. } = self;
         let now = context.now();
         let others_suffice = group.others_suffice(context);
-        if others_suffice && !is_current && group.range.learner() != Some(context.me) {
+        if others_suffice && !is_current && !group.range.is_learner(context.me) {
             return;
         }
         for stream in &streams.0 {

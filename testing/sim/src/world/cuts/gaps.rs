@@ -48,7 +48,7 @@ impl World {
                 let (node, span) = (self.machines[id].node.expect("only a member marks"), mark.span.clone());
                 let range = self.monitor.newest.as_ref().expect("it has a map").range_of(&span.start);
                 if logs.marked.entry((id, *archive)).or_default().gaps(&span.keys()).next().is_some() {
-                    let is_learner = range.learner() == Some(node);
+                    let is_learner = range.is_learner(node);
                     logs.starts.push(Start { node, span: span.clone(), at: mark.unwritten, is_learner });
                 }
                 for node in self.machines.iter().filter_map(|machine| machine.node) {

@@ -1,0 +1,120 @@
+//! `tessera status --if-lost`: whether every range would still commit without some regions, zones or nodes.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use tessera_api::{name_of, pb};
+use tessera_console::hears;
+use tessera_map::{Map, Member, Range, Site};
+use tessera_model::{NodeId, RangeId};
+
+use crate::cluster::Reports;
+use crate::common::Common;
+use crate::exit::Exit;
+use crate::output::{count, some_of};
+
+pub fn run(map: &Map, reports: &Reports, names: &[String], common: &Common) -> Result<()> {
+    let sites = sites_named(map, names)?;
+    if reports.is_empty() {
+        return Err(Exit::Unreachable.because("no node has reported its health, so nothing can be said"));
+    }
+    let evidence = Evidence::new(map, reports);
+    let stopped = Vec::from_iter(map.ranges().filter(|range| !evidence.commits_without(range, &sites)));
+    let is_lost = |member: &Member| sites.iter().any(|site| site.has(&member.profile));
+    let lost = BTreeSet::from_iter(map.members().filter(|it| is_lost(it)).map(|it| &it.profile.name));
+    let unfit = stopped.iter().flat_map(|range| {
+        range
+            .holders()
+            .into_iter()
+            .filter(|&node| !evidence.is_fit(node, range))
+            .map(|node| name_of(map, node))
+    });
+    let unfit = BTreeSet::from_iter(unfit.filter(|name| !lost.contains(name)));
+
+    let ids = Vec::from_iter(stopped.iter().map(|range| range.id));
+    let stops_the_map = ids.contains(&map.system_range().id);
+    let (without, all) = (some_of(&sites), count(map.ranges().count(), "range"));
+    let mut text = format!("without {without} ({}), ", count(lost.len(), "node"));
+    if ids.is_empty() {
+        text += &format!("all {all} would still commit");
+    } else {
+        text += &format!("{} of {all} would stop: {}", ids.len(), some_of(&ids));
+        text += "\nkeys in other ranges would wait too, if a transaction with those was under way";
+    }
+    text.extend(
+        stops_the_map.then_some("\nthe system range is among them, so nothing could be moved or repaired"),
+    );
+    text.extend((!unfit.is_empty()).then(|| format!("\nalready down, behind or full: {}", some_of(&unfit))));
+    common.print(
+        json!({
+            "epoch": map.epoch(),
+            "lost": lost,
+            "survives": ids.is_empty(),
+            "stopped_ranges": ids,
+            "system_range_stops": stops_the_map,
+            "already_unfit": unfit,
+        }),
+        text,
+    );
+    if !ids.is_empty() {
+        bail!("the cluster would not outlast the loss of {without}");
+    }
+    Ok(())
+}
+
+/// A name that is both a zone's and a node's, say, stands for both.
+fn sites_named<'a>(map: &'a Map, names: &[String]) -> Result<Vec<Site<'a>>> {
+    let mut sites = BTreeSet::from_iter(map.members().flat_map(|member| Site::around(&member.profile)));
+    if let Some(name) = names.iter().find(|name| sites.iter().all(|site| site.name() != *name)) {
+        let known = some_of(sites.iter().map(|site| site.name()));
+        return Err(
+            Exit::Invalid.because(format!("no region, zone or node is named {name:?}; there are {known}"))
+        );
+    }
+    sites.retain(|site| names.iter().any(|name| name == site.name()));
+    Ok(Vec::from_iter(sites))
+}
+
+/// A replica counts only if it has just said that it could vote for a write and run it.
+struct Evidence<'a> {
+    map: &'a Map,
+    reports: &'a Reports,
+    current: HashSet<(NodeId, RangeId)>,
+}
+
+impl<'a> Evidence<'a> {
+    fn new(map: &'a Map, reports: &'a Reports) -> Self {
+        let current =
+            reports.iter().filter(|(_, report)| takes_writes(report)).flat_map(|(&node, report)| {
+                let replicas = report.ranges.iter().filter(|it| it.condition() == pb::Condition::Current);
+                replicas.map(move |replica| (node, RangeId(replica.range)))
+            });
+        Self { map, reports, current: current.collect() }
+    }
+
+    /// A learner begins to vote only once it is current.
+    fn is_fit(&self, node: NodeId, range: &Range) -> bool {
+        self.current.contains(&(node, range.id))
+            || range.is_learner(node) && self.reports.get(&node).is_some_and(takes_writes)
+    }
+
+    /// One of the replicas that remain must hear enough of the others.
+    fn commits_without(&self, range: &Range, lost: &[Site]) -> bool {
+        let remains = |node: &NodeId| {
+            self.current.contains(&(*node, range.id))
+                && self.map.member(*node).is_some_and(|it| !lost.iter().any(|site| site.has(&it.profile)))
+        };
+        range.holders().into_iter().filter(remains).any(|hearer| {
+            let counts = |node| self.is_fit(node, range) && hears(self.map, &self.reports[&hearer], node);
+            self.map.outlasts(range, lost, counts)
+        })
+    }
+}
+
+fn takes_writes(report: &pb::ReportResponse) -> bool {
+    !report.stalled
+        && !report.candidate
+        && report.forked.is_empty()
+        && ["ample", "low"].contains(&&*report.headroom)
+}

@@ -27,6 +27,9 @@ type Options struct {
 	// Cluster is the id of the only cluster to talk to, as `tessera status` shows it. Without it, the
 	// client keeps to the cluster of the first node that answers.
 	Cluster string
+	// Region is the region or zone whose replicas are asked first. Without it, the client finds the
+	// nearest region, if the cluster has several.
+	Region string
 	// Timeout is how long a call is tried if its context has no deadline. The default is 10 s.
 	Timeout time.Duration
 	// Slow is the least time for which a node may answer nothing before its requests go to another.
@@ -73,6 +76,7 @@ func Connect(ctx context.Context, addresses []string, options Options) (*Client,
 	}
 	options.Cluster = cmp.Or(options.Cluster, clusterOf(first))
 	named := newCluster(seeds, options, certs, first)
+	named.locate(ctx, first)
 	go named.follow()
 	return &Client{named}, nil
 }

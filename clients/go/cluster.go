@@ -2,6 +2,7 @@ package tessera
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,9 @@ const (
 	tick            = 5 * time.Millisecond
 	refreshPauseMin = 100 * time.Millisecond
 	refreshPauseMax = time.Second
+	// A landmark is asked so often in a row, so that distance counts for more than the making of its connection.
+	landmarkCalls    = 3
+	landmarkPatience = time.Second
 )
 
 // cluster holds the links to the nodes, watches them, and follows the map in the background.
@@ -26,6 +30,8 @@ type cluster struct {
 	certs   *certificates
 	pace    *pace
 	routing atomic.Pointer[routing]
+	// The one that was asked for, or else found to be the nearest. Only the follower of the map uses it.
+	region string
 	// It lasts until the client is closed, and names the cluster in every call that is made under it.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -41,7 +47,7 @@ type cluster struct {
 }
 
 func newCluster(seeds []string, options Options, certs *certificates, first *pb.RoutingResponse) *cluster {
-	c := &cluster{seeds: seeds, options: options, certs: certs, pace: newPace(), busy: newSignal(), hints: make(chan *link, 1)}
+	c := &cluster{seeds: seeds, options: options, region: options.Region, certs: certs, pace: newPace(), busy: newSignal(), hints: make(chan *link, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if options.Cluster != "" {
 		c.ctx = metadata.AppendToOutgoingContext(c.ctx, "tessera-cluster", options.Cluster)
@@ -97,12 +103,51 @@ func (c *cluster) askForMap(ctx context.Context, informant *link) (*pb.RoutingRe
 	if informant != nil {
 		informants = slices.Insert(informants, 0, informant)
 	}
+	return c.ask(ctx, informants, &pb.RoutingRequest{KnownEpoch: known.epoch, Region: c.region})
+}
+
+func (c *cluster) ask(ctx context.Context, informants []*link, question *pb.RoutingRequest) (*pb.RoutingResponse, error) {
 	ask := func(ctx context.Context, conn *grpc.ClientConn, option grpc.CallOption) (any, error) {
-		return pb.NewAdminClient(conn).Routing(ctx, &pb.RoutingRequest{KnownEpoch: known.epoch}, option)
+		return pb.NewAdminClient(conn).Routing(ctx, question, option)
 	}
 	answer, err := c.call(ctx, request{informants: informants, unary: ask})
 	told, _ := answer.(*pb.RoutingResponse)
 	return told, err
+}
+
+func (c *cluster) accepts(told *pb.RoutingResponse, oldest uint64) bool {
+	return told.GetEpoch() >= oldest && isUsable(told) && clusterOf(told) == c.options.Cluster
+}
+
+// locate takes the region of the nearest landmark in the map that it has just adopted, and gets the order for that.
+func (c *cluster) locate(ctx context.Context, told *pb.RoutingResponse) {
+	if len(told.Landmarks) == 0 {
+		return
+	}
+	race, cancel := context.WithTimeout(ctx, min(landmarkPatience, c.options.Timeout))
+	defer cancel()
+	known, answered := c.routing.Load(), make(chan uint32, len(told.Landmarks))
+	for _, node := range told.Landmarks {
+		go func() {
+			for range landmarkCalls {
+				if _, err := c.ask(race, known.nodes[node:node+1], &pb.RoutingRequest{KnownEpoch: math.MaxUint64}); err != nil {
+					return
+				}
+			}
+			answered <- node
+		}()
+	}
+	select {
+	case <-race.Done():
+	case node := <-answered:
+		cancel()
+		c.region = told.Nodes[node].Region
+		informants := slices.Concat(known.nodes[node:node+1], known.seeds)
+		ranked, _ := c.ask(ctx, informants, &pb.RoutingRequest{KnownEpoch: told.Epoch - 1, Region: c.region})
+		if c.accepts(ranked, told.Epoch) {
+			c.adopt(ranked)
+		}
+	}
 }
 
 // follow asks for the map on each hint, and rests for longer the larger the map is.
@@ -114,9 +159,9 @@ func (c *cluster) follow() {
 		case informant := <-c.hints:
 			began := time.Now()
 			// A stale map costs only time, and the next answer brings another hint.
-			told, err := c.askForMap(c.ctx, informant)
-			if err == nil && told.Epoch > c.routing.Load().epoch && isUsable(told) && clusterOf(told) == c.options.Cluster {
+			if told, _ := c.askForMap(c.ctx, informant); c.accepts(told, c.routing.Load().epoch+1) {
 				c.adopt(told)
+				c.locate(c.ctx, told)
 			}
 			time.Sleep(min(refreshPauseMax, max(refreshPauseMin, 10*time.Since(began))))
 		}

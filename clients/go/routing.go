@@ -1,12 +1,9 @@
 package tessera
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	pb "tessera.example/tessera.git/clients/go/tesserapb"
 )
@@ -34,10 +31,10 @@ type routing struct {
 func clusterOf(told *pb.RoutingResponse) string { return fmt.Sprintf("%016x", told.Cluster) }
 
 func isUsable(told *pb.RoutingResponse) bool {
-	namesStranger := func(route *pb.RangeRoute) bool {
-		return len(route.Replicas) > 0 && slices.Max(route.Replicas) >= uint32(len(told.Nodes))
-	}
-	return len(told.Ranges) > 0 && !told.Ranges[0].System && !slices.ContainsFunc(told.Ranges, namesStranger)
+	isStranger := func(node uint32) bool { return node >= uint32(len(told.Nodes)) }
+	namesStranger := func(route *pb.RangeRoute) bool { return slices.ContainsFunc(route.Replicas, isStranger) }
+	return len(told.Ranges) > 0 && !told.Ranges[0].System && !slices.ContainsFunc(told.Ranges, namesStranger) &&
+		!slices.ContainsFunc(told.Landmarks, isStranger)
 }
 
 // newRouting takes a usable map, or nil if there is none yet.
@@ -55,44 +52,19 @@ func newRouting(told *pb.RoutingResponse, seeds []string, linkTo func(linkName) 
 		}
 	}
 	routes := slices.DeleteFunc(told.GetRanges(), (*pb.RangeRoute).GetSystem)
-	rank(routes, told.GetNodes())
 	for _, route := range routes {
 		links := make([]*link, len(route.Replicas))
 		for i, node := range route.Replicas {
 			links[i] = r.nodes[node]
 		}
+		if !told.Ranked && len(links) > 0 {
+			// An older node lists them by age, and the oldest would get all the work.
+			first := route.Id % uint64(len(links))
+			links = slices.Concat(links[first:], links[:first])
+		}
 		r.starts, r.replicas = append(r.starts, string(route.Start)), append(r.replicas, links)
 	}
 	return r
-}
-
-// rank sorts each range's replicas. Transactions on one key that meet at one coordinator keep to the fast
-// path. So the order depends on the map alone, and is that of the other clients: rendezvous hashing, with a cap.
-func rank(routes []*pb.RangeRoute, nodes []*pb.NodeRoute) {
-	held, chosen := make([]float64, len(nodes)), make([]float64, len(nodes))
-	for _, route := range routes {
-		for _, node := range route.Replicas {
-			held[node] += 1 / float64(len(route.Replicas))
-		}
-	}
-	for _, route := range routes {
-		reluctance := func(node uint32) (sum int) {
-			isLeaving, isFull := route.Leaving != nil && *route.Leaving == node, chosen[node]+0.5 > held[node]
-			for _, objection := range []bool{isLeaving, nodes[node].Draining, isFull} {
-				if sum *= 2; objection {
-					sum++
-				}
-			}
-			return sum
-		}
-		hash := func(node uint32) uint64 { return xxh3.HashStringSeed(nodes[node].Name, route.Id) }
-		slices.SortFunc(route.Replicas, func(a, b uint32) int {
-			return cmp.Or(cmp.Compare(reluctance(a), reluctance(b)), cmp.Compare(hash(a), hash(b)))
-		})
-		if len(route.Replicas) > 0 {
-			chosen[route.Replicas[0]]++
-		}
-	}
 }
 
 func (r *routing) replicasOf(key string) []*link {

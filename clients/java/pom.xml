@@ -38,11 +38,6 @@
       <artifactId>guava</artifactId>
       <version>33.8.0-jre</version>
     </dependency>
-    <dependency>
-      <groupId>com.dynatrace.hash4j</groupId>
-      <artifactId>hash4j</artifactId>
-      <version>0.31.0</version>
-    </dependency>
     <!-- Without it, Netty reads only private keys in PKCS #8. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>

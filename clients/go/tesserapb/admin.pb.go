@@ -660,6 +660,7 @@ func (*FoundResponse) Descriptor() ([]byte, []int) {
 type RoutingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +702,13 @@ func (x *RoutingRequest) GetKnownEpoch() uint64 {
 	return 0
 }
 
+func (x *RoutingRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 type RoutingResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -708,6 +716,8 @@ type RoutingResponse struct {
 	Ranges        []*RangeRoute          `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	Development   bool                   `protobuf:"varint,10,opt,name=development,proto3" json:"development,omitempty"`
 	Cluster       uint64                 `protobuf:"varint,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Ranked        bool                   `protobuf:"varint,5,opt,name=ranked,proto3" json:"ranked,omitempty"`
+	Landmarks     []uint32               `protobuf:"varint,6,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,12 +787,27 @@ func (x *RoutingResponse) GetCluster() uint64 {
 	return 0
 }
 
+func (x *RoutingResponse) GetRanked() bool {
+	if x != nil {
+		return x.Ranked
+	}
+	return false
+}
+
+func (x *RoutingResponse) GetLandmarks() []uint32 {
+	if x != nil {
+		return x.Landmarks
+	}
+	return nil
+}
+
 type NodeRoute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	ClientAddress string                 `protobuf:"bytes,3,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +870,13 @@ func (x *NodeRoute) GetDraining() bool {
 	return false
 }
 
+func (x *NodeRoute) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 type RangeRoute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -854,6 +886,7 @@ type RangeRoute struct {
 	Moving        bool                   `protobuf:"varint,5,opt,name=moving,proto3" json:"moving,omitempty"`
 	System        bool                   `protobuf:"varint,6,opt,name=system,proto3" json:"system,omitempty"`
 	Leaving       *uint32                `protobuf:"varint,7,opt,name=leaving,proto3,oneof" json:"leaving,omitempty"`
+	Fallbacks     uint32                 `protobuf:"varint,8,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +966,13 @@ func (x *RangeRoute) GetSystem() bool {
 func (x *RangeRoute) GetLeaving() uint32 {
 	if x != nil && x.Leaving != nil {
 		return *x.Leaving
+	}
+	return 0
+}
+
+func (x *RangeRoute) GetFallbacks() uint32 {
+	if x != nil {
+		return x.Fallbacks
 	}
 	return 0
 }
@@ -5790,22 +5830,26 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05place\" \n" +
 	"\fFoundRequest\x12\x10\n" +
 	"\x03map\x18\x01 \x01(\fR\x03map\"\x0f\n" +
-	"\rFoundResponse\"1\n" +
+	"\rFoundResponse\"I\n" +
 	"\x0eRoutingRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"\xc0\x01\n" +
+	"knownEpoch\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xf6\x01\n" +
 	"\x0fRoutingResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.tessera.v1.NodeRouteR\x05nodes\x12.\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.tessera.v1.RangeRouteR\x06ranges\x12 \n" +
 	"\vdevelopment\x18\n" +
 	" \x01(\bR\vdevelopment\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\x04R\acluster\"v\n" +
+	"\acluster\x18\x04 \x01(\x04R\acluster\x12\x16\n" +
+	"\x06ranked\x18\x05 \x01(\bR\x06ranked\x12\x1c\n" +
+	"\tlandmarks\x18\x06 \x03(\rR\tlandmarks\"\x8e\x01\n" +
 	"\tNodeRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xbb\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"\xd9\x01\n" +
 	"\n" +
 	"RangeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -5814,7 +5858,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06moving\x18\x05 \x01(\bR\x06moving\x12\x16\n" +
 	"\x06system\x18\x06 \x01(\bR\x06system\x12\x1d\n" +
-	"\aleaving\x18\a \x01(\rH\x00R\aleaving\x88\x01\x01B\n" +
+	"\aleaving\x18\a \x01(\rH\x00R\aleaving\x88\x01\x01\x12\x1c\n" +
+	"\tfallbacks\x18\b \x01(\rR\tfallbacksB\n" +
 	"\n" +
 	"\b_leaving\"I\n" +
 	"\rStatusRequest\x12\x1f\n" +

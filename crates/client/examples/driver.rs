@@ -79,9 +79,9 @@ async fn main() -> Result<()> {
     }
     let tls = env::var("TESSERA_CERTS").ok().map(Tls::load).transpose()?;
     let client = loop {
-        match Client::connect_with([&addresses], Options { timeout, tls: tls.clone(), ..Options::default() })
-            .await
-        {
+        let region = env::var("TESSERA_REGION").ok();
+        let options = Options { timeout, tls: tls.clone(), region, ..Options::default() };
+        match Client::connect_with([&addresses], options).await {
             Err(Error::NotApplied(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
             connected => break connected?,
         }

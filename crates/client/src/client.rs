@@ -35,6 +35,9 @@ pub struct Options {
     /// The only cluster to talk to, from [`parse_cluster`](crate::parse_cluster). Without it, the client
     /// keeps to the cluster of the first node that answers.
     pub cluster: Option<ClusterId>,
+    /// The region or zone whose replicas are asked first. Without it, the client finds the nearest region,
+    /// if the cluster has several.
+    pub region: Option<String>,
 }
 
 impl Default for Options {
@@ -45,6 +48,7 @@ impl Default for Options {
             open_max: 1 << 15,
             tls: None,
             cluster: None,
+            region: None,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The rare calls, for maps and outcomes. They are unary, and raced across nodes one after another.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -24,6 +24,9 @@ const REFRESH_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// For how long other calls join a new connection. Later ones make their own, which a balancer may lead to another node.
 const NEW_FOR: Duration = Duration::from_secs(1);
+/// A landmark is asked so often in a row, so that distance counts for more than the making of its connection.
+const LANDMARK_CALLS: usize = 3;
+const LANDMARK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Each asks for a newer map, and may name a node that has one.
 pub(crate) type Hints = mpsc::Sender<Option<Arc<str>>>;
@@ -35,6 +38,8 @@ pub(crate) struct Cluster {
     pub seeds: Vec<Arc<str>>,
     pub options: Options,
     pub routing: watch::Sender<Arc<Routing>>,
+    /// The one that was asked for, or else found to be the nearest.
+    region: OnceLock<String>,
     /// Those that gave the last answer from their address.
     channels: Mutex<HashMap<Arc<str>, Channel>>,
     /// Those that calls are trying out, and when each was made.
@@ -48,6 +53,12 @@ impl Cluster {
         let listed = seeds.iter().flat_map(|list| list.split(',')).filter(|seed| !seed.trim().is_empty());
         Self {
             seeds: listed.map(|seed| connect::tidy(seed).map_or(seed.into(), Arc::from)).collect(),
+            region: options
+                .region
+                .clone()
+                .filter(|it| !it.is_empty())
+                .map(OnceLock::from)
+                .unwrap_or_default(),
             options,
             routing: watch::Sender::default(),
             channels: Mutex::default(),
@@ -68,12 +79,14 @@ impl Cluster {
 
     /// Asks for a newer map, first from the node that is said to have one.
     pub async fn refresh(&self, hint: Option<Arc<str>>) -> Result<(), Error> {
-        let known = self.routing();
-        let informants = self.informants(&known);
-        let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds_in_turn()).collect();
-        let request = pb::RoutingRequest { known_epoch: known.epoch.0 };
-        let ask = |channel| async move { connect::admin_over(channel).routing(request).await };
-        let response = self.race(&addresses, Instant::now() + self.options.timeout, ask).await?;
+        let mut response = self.ask_for_map(hint).await?;
+        if self.region.get().is_none()
+            && self.id().is_none_or(|id| id.0 == response.cluster)
+            && let Some(nearest) = self.nearest_landmark(&response).await
+        {
+            _ = self.region.set(nearest.region.clone());
+            response = self.ask_for_map(Some(nearest.client_address.as_str().into())).await?;
+        }
         if let Some(routing) = Routing::new(response)
             && self.id().is_none_or(|id| id == routing.cluster)
         {
@@ -86,6 +99,37 @@ impl Cluster {
             });
         }
         Ok(())
+    }
+
+    async fn ask_for_map(&self, hint: Option<Arc<str>>) -> Result<pb::RoutingResponse, Error> {
+        let known = self.routing();
+        let informants = self.informants(&known);
+        let addresses: Vec<_> = hint.into_iter().chain(informants).chain(self.seeds_in_turn()).collect();
+        let region = self.region.get().cloned().unwrap_or_default();
+        let request = &pb::RoutingRequest { known_epoch: known.epoch.0, region };
+        let ask = |channel| async move { connect::admin_over(channel).routing(request.clone()).await };
+        self.race(&addresses, Instant::now() + self.options.timeout, ask).await
+    }
+
+    async fn nearest_landmark<'a>(&self, map: &'a pb::RoutingResponse) -> Option<&'a pb::NodeRoute> {
+        let call = async |node: &'a pb::NodeRoute| {
+            let channel = connect::channel(&node.client_address, self.options.tls.as_ref()).ok()?;
+            let mut admin = connect::admin_on(Some(ClusterId(map.cluster)), channel.clone());
+            for _ in 0..LANDMARK_CALLS {
+                admin
+                    .routing(pb::RoutingRequest { known_epoch: u64::MAX, ..Default::default() })
+                    .await
+                    .ok()?;
+            }
+            self.keep(&node.client_address.as_str().into(), channel);
+            Some(node)
+        };
+        let mut calls = FuturesUnordered::new();
+        for &node in &map.landmarks {
+            calls.extend(map.nodes.get(node as usize).map(call));
+        }
+        let mut answered = calls.filter_map(std::future::ready);
+        tokio::time::timeout(LANDMARK_PATIENCE.min(self.options.timeout), answered.next()).await.ok()?
     }
 
     /// Refreshes on each hint, and rests for longer the larger the map is.

@@ -1,14 +1,10 @@
-//! The client's copy of the map, and its choice of a coordinator for each range.
-//!
-//! Transactions on one key that meet at one coordinator get their timestamps in order, and so keep
-//! to the fast path. The choice therefore depends on the map alone, and all clients make the same.
+//! The client's copy of the map, with each range's replicas in the order that a node has given them.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tessera_api::pb;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{ClusterId, Epoch, RangeId};
 
@@ -41,6 +37,8 @@ pub struct Range {
     /// Indexes into the nodes, in the order in which to ask them.
     pub replicas: SmallVec<[usize; 5]>,
     pub moving: bool,
+    /// So many of the last replicas are only for when the others fail.
+    pub(crate) fallbacks: usize,
 }
 
 impl Routing {
@@ -70,7 +68,7 @@ impl Routing {
             cluster: ClusterId(response.cluster),
             epoch: Epoch(response.epoch),
             heads: routes.iter().map(|route| head_of(&route.start)).collect(),
-            ranges: rank(routes, &nodes),
+            ranges: routes.into_iter().map(|route| Range::new(route, response.ranked)).collect(),
             nodes,
             development: response.development,
         })
@@ -85,26 +83,15 @@ fn head_of(key: &[u8]) -> u128 {
     u128::from_be_bytes(head)
 }
 
-/// Rendezvous hashing keeps the choices stable as the map changes, and a cap keeps them even.
-fn rank(routes: Vec<pb::RangeRoute>, nodes: &[Node]) -> Vec<Range> {
-    let mut held = vec![0.0; nodes.len()];
-    for route in &routes {
-        route.replicas.iter().for_each(|&node| held[node as usize] += 1.0 / route.replicas.len() as f64);
-    }
-    let mut chosen = vec![0.0; nodes.len()];
-    let ranked = routes.into_iter().map(|route| {
+impl Range {
+    fn new(route: pb::RangeRoute, is_ranked: bool) -> Self {
         let mut replicas: SmallVec<[usize; 5]> = route.replicas.iter().map(|&node| node as usize).collect();
-        replicas.sort_by_key(|&node| {
-            let leaving = route.leaving == Some(node as u32);
-            let full = chosen[node] + 0.5 > held[node];
-            (leaving, nodes[node].draining, full, xxh3_64_with_seed(nodes[node].name.as_bytes(), route.id))
-        });
-        if let Some(&first) = replicas.first() {
-            chosen[first] += 1.0;
-        }
-        Range { id: RangeId(route.id), start: route.start, end: route.end, replicas, moving: route.moving }
-    });
-    ranked.collect()
+        // An older node lists them by age, and the oldest would get all the work.
+        let turns = route.id.checked_rem(replicas.len() as u64).filter(|_| !is_ranked);
+        replicas.rotate_left(turns.unwrap_or(0) as usize);
+        let pb::RangeRoute { id, start, end, moving, fallbacks, .. } = route;
+        Self { id: RangeId(id), start, end, replicas, moving, fallbacks: fallbacks as usize }
+    }
 }
 
 #[cfg(test)]
@@ -125,11 +112,12 @@ pub(crate) mod tests {
             ..Default::default()
         };
         pb::RoutingResponse {
-            development: false,
+            ranked: true,
             cluster: 1,
             epoch: 1,
             nodes: (0..nodes).map(node).collect(),
             ranges: (0..ranges).map(range).collect(),
+            ..Default::default()
         }
     }
 
@@ -157,21 +145,10 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn choices_are_even() {
-        let choices = choices(response(6, 600));
-        for node in 0..6 {
-            let share = choices.iter().filter(|&&choice| choice == node).count();
-            assert!((90..=105).contains(&share), "n{node} coordinates {share} of 600 ranges");
-        }
-    }
-
-    #[test]
-    fn a_move_shifts_its_own_range_and_few_others() {
-        let mut response = response(6, 600);
-        let before = choices(response.clone());
-        response.ranges[7].leaving = Some(before[7] as u32);
-        let after = choices(response);
-        assert_ne!(before[7], after[7]);
-        assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() < 10);
+    fn the_order_is_kept_unless_an_older_node_gave_none() {
+        let mut response = response(3, 4);
+        response.ranges.iter_mut().for_each(|range| range.replicas = vec![2, 0, 1]);
+        assert_eq!(choices(response.clone()), [2; 4]);
+        assert_eq!(choices(pb::RoutingResponse { ranked: false, ..response }), [2, 0, 1, 2]);
     }
 }

@@ -45,7 +45,10 @@ async def connect() -> AsyncClient:
     while True:
         with contextlib.suppress(NotApplied):
             return await AsyncClient.connect(
-                sys.argv[1], certs=os.getenv("TESSERA_CERTS"), timeout=int(sys.argv[2]) / 1000
+                sys.argv[1],
+                certs=os.getenv("TESSERA_CERTS"),
+                region=os.getenv("TESSERA_REGION"),
+                timeout=int(sys.argv[2]) / 1000,
             )
 
 

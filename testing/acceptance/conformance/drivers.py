@@ -1,7 +1,7 @@
 """Each language's client, behind a small program that takes commands on stdin. To add one, list it in `NAMES` and `clients`.
 
 A driver's arguments are the addresses, with commas between, and the timeout of each call in milliseconds. It makes one
-client, trying until that works, with the certificates in TESSERA_CERTS if that is set.
+client, trying until that works, with the certificates in TESSERA_CERTS and the region in TESSERA_REGION, if those are set.
 It runs all commands at once, each as one call, and never sends anything again itself.
 
     NUMBER pay PAYER PAYEE COUNTER UUID             if PAYER is at least 1: add -1 to it and 1 to PAYEE, both

@@ -103,7 +103,12 @@ def answer(client: Client, number: str, *words: str) -> None:
 def connect() -> Client:
     while True:
         with contextlib.suppress(NotApplied):
-            return Client(sys.argv[1], certs=os.getenv("TESSERA_CERTS"), timeout=int(sys.argv[2]) / 1000)
+            return Client(
+                sys.argv[1],
+                certs=os.getenv("TESSERA_CERTS"),
+                region=os.getenv("TESSERA_REGION"),
+                timeout=int(sys.argv[2]) / 1000,
+            )
 
 
 def feed() -> Feed:

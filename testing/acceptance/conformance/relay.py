@@ -31,6 +31,8 @@ class Relay:
         self.rules: dict[bytes, Rule] = {}
         """Each is for the transactions that have these bytes in them, but for probes."""
         self.before_outcome: Callable[[], object] = lambda: None
+        self.before_routing: Callable[[str, admin_pb2.RoutingRequest], object] = lambda *_: None
+        self.after_routing: Callable[[admin_pb2.RoutingResponse], object] = lambda _: None
         self.cut_off: dict[str, grpc.StatusCode] = {}
         """These nodes keep their connections, and fail every transaction."""
         node = grpc.insecure_channel(cluster.nodes["n1"]["addr"], CHANNEL_OPTIONS)
@@ -39,9 +41,9 @@ class Relay:
         self.addresses = ",".join(self.advertised.values())
 
     def pass_on(self, request: pb.TransactRequest) -> pb.TransactResponse:
-        return pb.TransactResponse.FromString(self._call("Store/Transact", request.SerializeToString()))
+        return pb.TransactResponse.FromString(self.call("Store/Transact", request.SerializeToString()))
 
-    def _call(self, method: str, body: bytes) -> bytes:
+    def call(self, method: str, body: bytes) -> bytes:
         call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(f"/tessera.v1.{method}")
         while True:
             try:
@@ -58,7 +60,10 @@ class Relay:
             "GetOutcome": unary(self._outcome),
             "TransactStream": grpc.stream_stream_rpc_method_handler(partial(self._stream, node)),
         }
-        services = {"tessera.v1.Store": store, "tessera.v1.Admin": {"Routing": unary(self._routing)}}
+        services = {
+            "tessera.v1.Store": store,
+            "tessera.v1.Admin": {"Routing": unary(partial(self._routing, node))},
+        }
         handlers = [grpc.method_handlers_generic_handler(name, calls) for name, calls in services.items()]
         server = grpc.server(ThreadPoolExecutor(256), handlers)
         port = server.add_insecure_port("127.0.0.1:0")
@@ -66,15 +71,17 @@ class Relay:
         stack.callback(server.stop, None)
         return f"127.0.0.1:{port}"
 
-    def _routing(self, body: bytes) -> bytes:
-        response = admin_pb2.RoutingResponse.FromString(self._call("Admin/Routing", body))
+    def _routing(self, asked: str, body: bytes) -> bytes:
+        self.before_routing(asked, admin_pb2.RoutingRequest.FromString(body))
+        response = admin_pb2.RoutingResponse.FromString(self.call("Admin/Routing", body))
         for node in response.nodes:
             node.client_address = self.advertised[node.name]
+        self.after_routing(response)
         return response.SerializeToString()
 
     def _outcome(self, body: bytes) -> bytes:
         self.before_outcome()
-        return self._call("Store/GetOutcome", body)
+        return self.call("Store/GetOutcome", body)
 
     def _transact(self, node: str, request: pb.TransactRequest) -> pb.TransactResponse:
         if node in self.cut_off:

@@ -104,8 +104,9 @@ func describe(outcome tessera.Outcome, err error) string {
 }
 
 func connect(addresses string, timeout time.Duration) *tessera.Client {
+	options := tessera.Options{Timeout: timeout, Certs: os.Getenv("TESSERA_CERTS"), Region: os.Getenv("TESSERA_REGION")}
 	for {
-		client, err := tessera.Connect(context.Background(), []string{addresses}, tessera.Options{Timeout: timeout, Certs: os.Getenv("TESSERA_CERTS")})
+		client, err := tessera.Connect(context.Background(), []string{addresses}, options)
 		if err == nil {
 			return client
 		} else if _, is := errors.AsType[*tessera.NotAppliedError](err); !is {

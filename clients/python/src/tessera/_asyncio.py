@@ -30,8 +30,9 @@ class AsyncClient(Session):
         cluster: str | None = None,
         timeout: float = 10.0,
         slow: float = 0.03,
+        region: str | None = None,
     ) -> Self:
-        client = cls(addresses, certs, cluster, timeout, slow)
+        client = cls(addresses, certs, cluster, timeout, slow, region)
         try:
             await asyncio.to_thread(client._cluster.refresh)
         except BaseException:

@@ -27,6 +27,7 @@ class Client(Session):
         cluster: str | None = None,
         timeout: float = 10.0,
         slow: float = 0.03,
+        region: str | None = None,
     ) -> None:
         """Learns the map from any one of the addresses, each `HOST:PORT`.
 
@@ -36,8 +37,11 @@ class Client(Session):
 
         `cluster` is the id of the only cluster to talk to, as `tessera status` shows it. Without it, the
         client keeps to the cluster of the first node that answers.
+
+        `region` is the region or zone whose replicas are asked first. Without it, the client finds the
+        nearest region, if the cluster has several.
         """
-        super().__init__(addresses, certs, cluster, timeout, slow)
+        super().__init__(addresses, certs, cluster, timeout, slow, region)
         try:
             self._cluster.refresh()
         except Error:

@@ -7,7 +7,9 @@ import os
 import random
 import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from threading import Lock
 
 from . import _threads
@@ -26,17 +28,28 @@ from ._wire import admin_pb2 as pb
 INFORMANTS = 4
 REFRESH_PAUSE_MIN = 0.1
 REFRESH_PAUSE_MAX = 1.0
+# A landmark is asked so often in a row, so that distance counts for more than the making of its connection.
+LANDMARK_CALLS = 3
+LANDMARK_PATIENCE = 1.0
 FORKED = "this client was made before the process forked; make one in each process, after the fork"
 
 
 class Cluster:
     def __init__(
-        self, seeds: Iterable[str], certs: Path | None, timeout: float, slow: float, id: str | None
+        self,
+        seeds: Iterable[str],
+        certs: Path | None,
+        timeout: float,
+        slow: float,
+        id: str | None,
+        region: str | None,
     ) -> None:
         forks.check()
         self.id = id
         """The cluster that was asked for, or else the one whose map came first."""
         self.routing = Routing()
+        self._region = region
+        """The one that was asked for, or else found to be the nearest."""
         self._seeds, self._certs, self._timeout = tuple(seeds), Credentials(certs) if certs else None, timeout
         self._pace, self._map_pace = Pace(slow), Pace(2 * slow)
         self._lock = Lock()
@@ -70,21 +83,47 @@ class Cluster:
 
     def refresh(self, is_own: bool = False) -> None:
         known = self.routing
-        informants = random.sample(known.addresses, min(INFORMANTS, len(known.addresses)))
-        body = pb.RoutingRequest(known_epoch=known.epoch).SerializeToString()
-        call = Call(
-            Request(ROUTING, body, is_own=is_own),
-            None,
-            lambda: self._named((*informants, *self._seeds)),
-            self._map_pace,
-        )
-        response = pb.RoutingResponse.FromString(call.run(time.monotonic() + self._timeout))
+        informants = (*random.sample(known.addresses, min(INFORMANTS, len(known.addresses))), *self._seeds)
+        response = self._ask_for_map(informants, known.epoch, is_own, self._timeout)
+        if self.id in (None, f"{response.cluster:016x}") and (nearest := self._nearest(response, is_own)):
+            self._region = nearest.region
+            informants = (nearest.client_address, *informants)
+            response = self._ask_for_map(informants, known.epoch, is_own, self._timeout)
         theirs = f"{response.cluster:016x}"
         if response.epoch > known.epoch and response.ranges and self.id in (None, theirs):
             self.id, self.routing = theirs, Routing.read(response)
             wanted = {*self.routing.addresses, *self._seeds}
             with self._lock:
                 self._links = {address: link for address, link in self._links.items() if address in wanted}
+
+    def _ask_for_map(
+        self, informants: Iterable[str], known_epoch: int, is_own: bool, timeout: float
+    ) -> pb.RoutingResponse:
+        body = pb.RoutingRequest(known_epoch=known_epoch, region=self._region).SerializeToString()
+        call = Call(
+            Request(ROUTING, body, is_own=is_own), None, lambda: self._named(informants), self._map_pace
+        )
+        return pb.RoutingResponse.FromString(call.run(time.monotonic() + timeout))
+
+    def _nearest(self, response: pb.RoutingResponse, is_own: bool) -> pb.NodeRoute | None:
+        """Of the landmarks."""
+        answered: SimpleQueue[pb.NodeRoute] = SimpleQueue()
+        patience = min(LANDMARK_PATIENCE, self._timeout)
+
+        def call(node: pb.NodeRoute) -> None:
+            # The client may have been closed meanwhile.
+            with contextlib.suppress(Error, ValueError):
+                for _ in range(LANDMARK_CALLS):
+                    told = self._ask_for_map([node.client_address], 2**64 - 1, is_own, patience)
+                if told.cluster == response.cluster:
+                    answered.put(node)
+
+        for landmark in response.landmarks:
+            _threads.start(partial(call, response.nodes[landmark]), lambda _: None)
+        try:
+            return answered.get(timeout=patience) if response.landmarks else None
+        except Empty:
+            return None
 
     def follow(self) -> None:
         """Refreshes on a thread of its own, and rests for longer the larger the map is.

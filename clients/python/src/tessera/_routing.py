@@ -1,16 +1,10 @@
-"""The client's copy of the map, and its choice of a coordinator for each range.
-
-Transactions on one key that meet at one coordinator keep to the fast path. So the choice depends on
-the map alone, and is the one that the Rust client makes: rendezvous hashing, with a cap.
-"""
+"""The client's copy of the map, with each range's replicas in the order that a node has given them."""
 
 from __future__ import annotations
 
 from bisect import bisect_right
 from collections.abc import Iterable
 from dataclasses import dataclass
-
-from xxhash import xxh3_64_intdigest
 
 from ._wire import admin_pb2 as pb
 
@@ -30,31 +24,17 @@ class Routing:
 
     @classmethod
     def read(cls, response: pb.RoutingResponse) -> Routing:
-        nodes, ranges = list(response.nodes), [route for route in response.ranges if not route.system]
-        held, chosen = [0.0] * len(nodes), [0] * len(nodes)
-        for route in ranges:
-            for node in route.replicas:
-                held[node] += 1 / len(route.replicas)
+        addresses = tuple(node.client_address for node in response.nodes)
+        ranges = [route for route in response.ranges if not route.system]
 
-        def rank(route: pb.RangeRoute) -> tuple[str, ...]:
-            def reluctance(node: int) -> tuple[bool, bool, bool, int]:
-                leaving = route.HasField("leaving") and route.leaving == node
-                full = chosen[node] + 0.5 > held[node]
-                return (
-                    leaving,
-                    nodes[node].draining,
-                    full,
-                    xxh3_64_intdigest(nodes[node].name.encode(), route.id),
-                )
+        def in_order(route: pb.RangeRoute) -> tuple[str, ...]:
+            replicas = tuple(addresses[node] for node in route.replicas)
+            # An older node lists them by age, and the oldest would get all the work.
+            first = 0 if response.ranked else route.id % max(1, len(replicas))
+            return replicas[first:] + replicas[:first]
 
-            order = sorted(route.replicas, key=reluctance)
-            if order:
-                chosen[order[0]] += 1
-            return tuple(nodes[node].client_address for node in order)
-
-        addresses = tuple(node.client_address for node in nodes)
         return cls(
-            response.epoch, addresses, tuple(route.start for route in ranges), tuple(map(rank, ranges))
+            response.epoch, addresses, tuple(route.start for route in ranges), tuple(map(in_order, ranges))
         )
 
     def replicas_of(self, key: bytes) -> tuple[str, ...]:

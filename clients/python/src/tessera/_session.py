@@ -35,6 +35,7 @@ class Session(ABC):
         cluster: str | None,
         timeout: float,
         slow: float,
+        region: str | None,
     ) -> None:
         seeds = read_addresses(addresses)
         if not seeds:
@@ -42,7 +43,7 @@ class Session(ABC):
         if cluster is not None and not re.fullmatch("[0-9a-f]{16}", cluster):
             raise ValueError("a cluster's id is the 16 hexadecimal digits that `tessera status` shows")
         self._timeout = timeout = min(timeout, TIMEOUT_MAX)
-        self._cluster = Cluster(seeds, Path(certs) if certs else None, timeout, slow, cluster)
+        self._cluster = Cluster(seeds, Path(certs) if certs else None, timeout, slow, cluster, region)
 
     @property
     def cluster(self) -> str:

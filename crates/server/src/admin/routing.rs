@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 
 use tessera_api::{is_moving, pb};
-use tessera_map::{Map, Standing};
+use tessera_map::{Health, Map, Standing};
 
-pub fn of(map: &Map) -> pb::RoutingResponse {
+use super::ranking::{landmarks, rank};
+
+pub fn of(map: &Map, region: &str) -> pb::RoutingResponse {
     let present = || map.members().filter(|member| member.standing != Standing::Lost);
     let indexes: HashMap<_, _> = present().map(|member| member.id).zip(0..).collect();
     let nodes = present().map(|member| pb::NodeRoute {
@@ -13,6 +15,7 @@ pub fn of(map: &Map) -> pb::RoutingResponse {
         zone: member.profile.zone.clone(),
         client_address: member.profile.client_address.to_string(),
         draining: member.standing == Standing::Draining,
+        region: member.profile.region().unwrap_or_default().into(),
     });
     let ranges = map.ranges().map(|range| pb::RangeRoute {
         id: range.id.0,
@@ -24,12 +27,18 @@ pub fn of(map: &Map) -> pb::RoutingResponse {
         leaving: (range.movement.as_ref())
             .and_then(|movement| if movement.turned_back { movement.to } else { movement.from })
             .and_then(|node| indexes.get(&node).copied()),
+        fallbacks: 0,
     });
+    let (nodes, mut ranges) = (Vec::from_iter(nodes), Vec::from_iter(ranges));
+    rank(&mut ranges, &nodes, region);
+    let up = present().filter(|member| member.health == Health::Up && member.standing.stays());
     pb::RoutingResponse {
         cluster: map.cluster().0,
         epoch: map.epoch().0,
-        nodes: nodes.collect(),
-        ranges: ranges.collect(),
+        landmarks: if region.is_empty() { landmarks(&nodes, up.map(|it| indexes[&it.id])) } else { vec![] },
+        ranked: true,
+        nodes,
+        ranges,
         development: map.settings().development,
     }
 }

@@ -34,6 +34,10 @@ final class Call<A> implements Sending.Listener {
 
   private final Cluster cluster;
   private final Request<?, A> request;
+
+  /** Those to ask, if the question is for the map. */
+  private final List<Link> informants;
+
   private final List<Sending> open = new ArrayList<>(1);
 
   /** The links that have failed the call, with the latest last. */
@@ -54,15 +58,22 @@ final class Call<A> implements Sending.Listener {
   private Reason whyLate = Reason.LATE;
   private Failure rejection;
 
-  private Call(Cluster cluster, Request<?, A> request, long deadline) {
+  private Call(Cluster cluster, Request<?, A> request, List<Link> informants, long deadline) {
     this.cluster = cluster;
+    this.informants = informants;
     this.request = request;
     this.deadline = deadline;
   }
 
   /** For any thread. */
   static <A> Call<A> start(Cluster cluster, Request<?, A> request, long timeout) {
-    Call<A> call = new Call<>(cluster, request, Pace.now() + timeout);
+    return start(cluster, request, List.of(), timeout);
+  }
+
+  /** For any thread. */
+  static <A> Call<A> start(
+      Cluster cluster, Request<?, A> request, List<Link> informants, long timeout) {
+    Call<A> call = new Call<>(cluster, request, informants, Pace.now() + timeout);
     if (!cluster.tryExecute(call::begin)) {
       call.result.completeExceptionally(call.judge(Reason.CLOSED));
     }
@@ -201,7 +212,7 @@ final class Call<A> implements Sending.Listener {
     Routing routing = cluster.routing();
     List<List<Link>> tiers =
         request.asksForMap()
-            ? List.of(cluster.informants())
+            ? List.of(informants)
             : List.of(routing.replicasOf(request.home()), routing.seeds, routing.someNodes);
     Link best = null;
     for (List<Link> tier : tiers) {

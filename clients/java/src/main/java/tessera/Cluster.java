@@ -32,6 +32,14 @@ final class Cluster {
   private static final long REFRESH_PAUSE_MIN = 100 * MILLISECOND;
   private static final long REFRESH_PAUSE_MAX = SECOND;
 
+  /**
+   * A landmark is asked so often in a row, so that distance counts for more than the making of its
+   * connection.
+   */
+  private static final int LANDMARK_CALLS = 3;
+
+  private static final long LANDMARK_PATIENCE = SECOND;
+
   final EventLoop loop;
   final Dialer dialer;
   final Pace pace;
@@ -46,8 +54,8 @@ final class Cluster {
   private volatile Routing routing;
   private volatile String id;
 
-  /** It has a newer map, unless it is null. */
-  private Link informant;
+  /** The one that was asked for, or else found to be the nearest. */
+  private String region;
 
   private boolean isRefreshing;
   private boolean isWatching;
@@ -60,17 +68,20 @@ final class Cluster {
     pace = new Pace(options.slow);
     timeout = options.timeout;
     id = options.cluster;
+    region = options.region;
     routing = new Routing(RoutingResponse.getDefaultInstance(), seeds, this::linkTo);
   }
 
   static Cluster connect(List<String> seeds, Options options, Dialer.Resolver resolver) {
     Cluster cluster = new Cluster(seeds, options, resolver);
     try {
-      RoutingResponse first = cluster.askForMap().await();
+      RoutingResponse first = cluster.askForMap(null, 0).await();
       if (!Routing.isUsable(first)) {
         throw new NotAppliedException(Reason.STRANGE);
       }
-      CompletableFuture.runAsync(() -> cluster.keepTo(first), cluster.loop).join();
+      CompletableFuture.completedFuture(first)
+          .thenComposeAsync(cluster::keepTo, cluster.loop)
+          .join();
       return cluster;
     } catch (TesseraException e) {
       cluster.close();
@@ -145,58 +156,84 @@ final class Cluster {
       return;
     }
     isRefreshing = true;
-    this.informant = informant;
     long began = Pace.now();
-    askForMap()
+    // A failure is ignored: a stale map costs only time, and the next answer brings another hint.
+    askForMap(informant, routing.epoch)
         .result
-        .whenCompleteAsync((told, error) -> refreshed(told, Pace.now() - began), loop);
-  }
-
-  /** Returns those to ask for the map. */
-  List<Link> informants() {
-    List<Link> informants = new ArrayList<>();
-    if (links.containsValue(informant)) {
-      informants.add(informant);
-    }
-    informants.addAll(routing.someNodes);
-    informants.addAll(routing.seeds);
-    return informants;
+        .thenComposeAsync(told -> adoptIfAfter(routing.epoch, told), loop)
+        .whenCompleteAsync((adopted, error) -> rest(Pace.now() - began), loop);
   }
 
   private static String idOf(RoutingResponse told) {
     return HexFormat.of().toHexDigits(told.getCluster());
   }
 
-  private Call<RoutingResponse> askForMap() {
-    RoutingRequest body = RoutingRequest.newBuilder().setKnownEpoch(routing.epoch).build();
-    return Call.start(
-        this, new Request<>(AdminGrpc.getRoutingMethod(), body, null, null, false), timeout);
+  /** It asks the informant first, unless that is null. */
+  private Call<RoutingResponse> askForMap(Link informant, long knownEpoch) {
+    List<Link> informants = new ArrayList<>();
+    if (links.containsValue(informant)) {
+      informants.add(informant);
+    }
+    informants.addAll(routing.someNodes);
+    informants.addAll(routing.seeds);
+    return ask(informants, knownEpoch, timeout);
+  }
+
+  private Call<RoutingResponse> ask(List<Link> informants, long knownEpoch, long patience) {
+    var body = RoutingRequest.newBuilder().setKnownEpoch(knownEpoch).setRegion(region).build();
+    var request = new Request<>(AdminGrpc.getRoutingMethod(), body, null, null, false);
+    return Call.start(this, request, informants, patience);
   }
 
   /** A stream names its cluster as it opens, so those that found the id carry no transaction. */
-  private void keepTo(RoutingResponse first) {
+  private CompletableFuture<Void> keepTo(RoutingResponse first) {
     links.values().forEach(Link::hangUp);
     links.clear();
     id = id == null ? idOf(first) : id;
-    adopt(first);
+    return adopt(first);
   }
 
-  /** A failure is ignored: a stale map costs only time, and the next answer brings another hint. */
-  private void refreshed(RoutingResponse told, long took) {
-    if (told != null
-        && told.getEpoch() > routing.epoch
-        && Routing.isUsable(told)
-        && idOf(told).equals(id)) {
-      adopt(told);
-    }
+  private void rest(long took) {
     long pause = Math.min(REFRESH_PAUSE_MAX, Math.max(REFRESH_PAUSE_MIN, 10 * took));
     after(pause, () -> isRefreshing = false);
   }
 
-  private void adopt(RoutingResponse told) {
+  private CompletableFuture<Void> adoptIfAfter(long epoch, RoutingResponse told) {
+    boolean isNews = told.getEpoch() > epoch && Routing.isUsable(told) && idOf(told).equals(id);
+    return isNews && !isClosed ? adopt(told) : CompletableFuture.completedFuture(null);
+  }
+
+  /** If the map has landmarks, it goes on to get the order for the region of the nearest. */
+  private CompletableFuture<Void> adopt(RoutingResponse told) {
     named.clear();
     routing = new Routing(told, seeds, this::linkTo);
     watch();
+    if (told.getLandmarksCount() == 0 || !region.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Integer> nearest = new CompletableFuture<>();
+    told.getLandmarksList().forEach(node -> race(node, LANDMARK_CALLS, nearest));
+    long before = told.getEpoch() - 1;
+    return nearest
+        .orTimeout(Math.min(LANDMARK_PATIENCE, timeout), NANOSECONDS)
+        .thenCompose(
+            node -> {
+              region = told.getNodes(node).getRegion();
+              return askForMap(routing.nodes.get(node), before).result;
+            })
+        .thenComposeAsync(ranked -> adoptIfAfter(before, ranked), loop)
+        .exceptionally(error -> null);
+  }
+
+  private void race(int node, int calls, CompletableFuture<Integer> winner) {
+    if (calls == 0) {
+      winner.complete(node);
+    } else if (!winner.isDone()) {
+      // As an unsigned number, no epoch is higher.
+      ask(List.of(routing.nodes.get(node)), -1, LANDMARK_PATIENCE)
+          .result
+          .thenRunAsync(() -> race(node, calls - 1, winner), loop);
+    }
   }
 
   private Link linkTo(LinkName name) {

@@ -14,6 +14,7 @@ import java.util.concurrent.ForkJoinPool;
 public final class Options {
   Path certs;
   String cluster;
+  String region = "";
   long timeout = 10 * Pace.SECOND;
   long slow = 30 * Pace.MILLISECOND;
   Executor executor = ForkJoinPool.commonPool();
@@ -44,6 +45,15 @@ public final class Options {
         id.matches("[0-9a-f]{16}"),
         "a cluster's id is the 16 hexadecimal digits that `tessera status` shows");
     cluster = id;
+    return this;
+  }
+
+  /**
+   * Sets the region or zone whose replicas are asked first. Without it, the client finds the
+   * nearest region, if the cluster has several.
+   */
+  public Options region(String name) {
+    region = requireNonNull(name);
     return this;
   }
 

@@ -1,19 +1,15 @@
 package tessera;
 
-import static java.util.Comparator.comparing;
-
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.v1.NodeRoute;
 import tessera.v1.RangeRoute;
 import tessera.v1.RoutingResponse;
@@ -36,6 +32,7 @@ final class Routing {
   private static final int LOT = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   final long epoch;
+  final List<Link> nodes = new ArrayList<>();
   final List<Link> seeds = new ArrayList<>();
   final List<Link> someNodes;
   private final List<ByteString> starts;
@@ -47,7 +44,6 @@ final class Routing {
   Routing(RoutingResponse told, List<String> addresses, Function<LinkName, Link> linkTo) {
     epoch = told.getEpoch();
     Multiset<String> sharers = HashMultiset.create();
-    List<Link> nodes = new ArrayList<>();
     for (NodeRoute node : told.getNodesList()) {
       int number = sharers.add(node.getClientAddress(), 1) % LINKS_PER_BALANCER;
       nodes.add(linkTo.apply(new LinkName(node.getClientAddress(), number)));
@@ -66,16 +62,22 @@ final class Routing {
             .toList();
     List<RangeRoute> routes = told.getRangesList().stream().filter(it -> !it.getSystem()).toList();
     starts = routes.stream().map(RangeRoute::getStart).toList();
-    for (List<Integer> order : rank(routes, told.getNodesList())) {
-      replicas.add(order.stream().map(nodes::get).toList());
+    for (RangeRoute route : routes) {
+      List<Link> links = new ArrayList<>(route.getReplicasList().stream().map(nodes::get).toList());
+      if (!told.getRanked()) {
+        // An older node lists them by age, and the oldest would get all the work.
+        Collections.rotate(links, -(int) (route.getId() % Math.max(1, links.size())));
+      }
+      replicas.add(links);
     }
   }
 
   static boolean isUsable(RoutingResponse told) {
     return told.getRangesCount() > 0
         && !told.getRanges(0).getSystem()
-        && told.getRangesList().stream()
-            .flatMap(route -> route.getReplicasList().stream())
+        && Stream.concat(
+                told.getRangesList().stream().flatMap(route -> route.getReplicasList().stream()),
+                told.getLandmarksList().stream())
             .allMatch(node -> node >= 0 && node < told.getNodesCount());
   }
 
@@ -83,34 +85,5 @@ final class Routing {
     int found =
         Collections.binarySearch(starts, key, ByteString.unsignedLexicographicalComparator());
     return replicas.get(found >= 0 ? found : Math.max(0, -found - 2));
-  }
-
-  /**
-   * Transactions on one key that meet at one coordinator keep to the fast path. So the order
-   * depends on the map alone, and is that of the other clients: rendezvous hashing, with a cap.
-   */
-  private static List<List<Integer>> rank(List<RangeRoute> routes, List<NodeRoute> nodes) {
-    double[] held = new double[nodes.size()];
-    int[] chosen = new int[nodes.size()];
-    for (RangeRoute route : routes) {
-      route.getReplicasList().forEach(node -> held[node] += 1.0 / route.getReplicasCount());
-    }
-    List<List<Integer>> orders = new ArrayList<>();
-    for (RangeRoute route : routes) {
-      Hasher64 hasher = Hashing.xxh3_64(route.getId());
-      Comparator<Integer> reluctance =
-          comparing((Integer node) -> route.hasLeaving() && route.getLeaving() == node)
-              .thenComparing(node -> nodes.get(node).getDraining())
-              .thenComparing(node -> chosen[node] + 0.5 > held[node])
-              .thenComparing(
-                  node -> hasher.hashBytesToLong(nodes.get(node).getNameBytes().toByteArray()),
-                  Long::compareUnsigned);
-      List<Integer> order = route.getReplicasList().stream().sorted(reluctance).toList();
-      if (!order.isEmpty()) {
-        chosen[order.get(0)]++;
-      }
-      orders.add(order);
-    }
-    return orders;
   }
 }

@@ -27,6 +27,7 @@ record Driver(Client client) {
     }
     Options options = new Options().timeout(Duration.ofMillis(Long.parseLong(args[1])));
     Optional.ofNullable(System.getenv("TESSERA_CERTS")).map(Path::of).ifPresent(options::certs);
+    Optional.ofNullable(System.getenv("TESSERA_REGION")).ifPresent(options::region);
     Driver driver = new Driver(connect(args[0], options));
     ExecutorService threads = Executors.newCachedThreadPool();
     new BufferedReader(new InputStreamReader(System.in, UTF_8))

@@ -44,6 +44,10 @@ class Cluster:
         self._nodes[name].terminate()
         self._nodes[name].wait(PATIENCE_SECONDS)
 
+    def crash(self, name: str) -> None:
+        self._nodes[name].kill()
+        self._nodes[name].wait()
+
     def kill(self) -> None:
         processes = [*self._nodes.values(), *self._commands]
         for process in processes:

@@ -70,6 +70,13 @@ def check_refusals(cluster: Cluster, old: Path) -> None:
         sys.exit("the older release has joined")
 
 
+def check_logs(cluster: Cluster) -> None:
+    for name in NAMES:
+        for sign in ["panicked", "cannot be trusted", "no message that this version understands"]:
+            if sign in cluster.log(name):
+                sys.exit(f"the log of {name} says: {sign}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", nargs="?", type=Path, help="the older binary (default: built from git)")
@@ -109,10 +116,7 @@ def main() -> None:
         cluster.run("backup stop")
         print(cluster.run(f"backup verify --from {archive}"), file=sys.stderr)
         check_refusals(cluster, old)
-        for name in NAMES:
-            for sign in ["panicked", "cannot be trusted", "no message that this version understands"]:
-                if sign in cluster.log(name):
-                    sys.exit(f"the log of {name} says: {sign}")
+        check_logs(cluster)
         result = json.loads(output)
         if load.returncode or result["errors"] or result["audit"] != "ok":
             sys.exit("a transfer or the audit has failed")

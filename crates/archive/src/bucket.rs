@@ -28,6 +28,7 @@ use tokio::task::JoinSet;
 use url::Url;
 
 use crate::archive::LABEL;
+use crate::format::name::is_ours;
 use crate::location::{is_name, parse_url};
 use crate::{Error, Location, Options, Pruned, Result};
 
@@ -192,6 +193,7 @@ impl Bucket {
                 listing.map_ok(|object| Listed { name: object.location.into(), bytes: object.size });
             listing.try_collect().await.map_err(|error| self.failed(folder, error))?
         };
+        all.retain(|object| object.name.get(folder.len() + 1..).is_some_and(is_ours));
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(all)
     }

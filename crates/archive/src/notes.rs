@@ -31,7 +31,7 @@ pub struct Note {
 }
 
 impl NoteKind {
-    fn folder(self) -> &'static str {
+    pub(crate) fn folder(self) -> &'static str {
         match self {
             Self::Probe => "notes/probe",
             Self::Settings => "notes/settings",

@@ -57,7 +57,7 @@ impl Archive {
         // A reader may still be at work on what was joined in the last period.
         let repeats = despite_rivals(|| self.prune_repeats(Timestamp(0)..now - self.period()))?;
         let mut pruned = Pruned { objects: old.objects + repeats.objects, bytes: old.bytes + repeats.bytes };
-        for folder in [name::SLICES, name::BASES, parked::FOLDER] {
+        for folder in [name::SLICES, name::IDLE, NoteKind::Owed.folder(), name::BASES, parked::FOLDER] {
             self.bucket.sweep(folder, UNIX_EPOCH + Duration::from_nanos((now - keep).0), &mut pruned)?;
         }
         Ok(pruned)

@@ -4,13 +4,15 @@ use std::fs::{self, Metadata};
 use std::io::{ErrorKind, Result};
 use std::path::Path;
 
-/// Those whose names sort after `after`. A folder that does not exist has none.
+use crate::format::name::is_ours;
+
+/// The archive's own, whose names sort after `after`. A folder that does not exist has none.
 pub fn entries(folder: &Path, after: &str) -> Result<Vec<(String, Metadata)>> {
     let mut all = Vec::new();
     for entry in unless_absent(|| fs::read_dir(folder))?.into_iter().flatten() {
         let entry = entry?;
-        let name = entry.file_name().into_string().ok().filter(|name| **name > *after && !is_upload(name));
-        if let Some(name) = name {
+        let name = entry.file_name().into_string().ok();
+        if let Some(name) = name.filter(|name| is_ours(name) && **name > *after && !is_upload(name)) {
             all.extend(unless_absent(|| fs::metadata(entry.path()))?.map(|metadata| (name, metadata)));
         }
     }

@@ -20,6 +20,13 @@ pub fn number(number: u64) -> String {
     format!("{number:020}")
 }
 
+/// Whether an object, its upload or a period's folder may have this name within its folder. File servers and other programs
+/// put entries of their own there, such as `.snapshot` or `lost+found`, which may be unreadable or hold old objects.
+pub fn is_ours(name: &str) -> bool {
+    let number = name.split('-').next().unwrap_or_default();
+    number.len() == 20 && number.parse::<u64>().is_ok() && !name.contains('/')
+}
+
 pub fn period(start: Timestamp) -> String {
     format!("{SLICES}/{}", number(start.0))
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
-use tessera_archive::Archive;
+use tessera_archive::{Archive, NoteKind};
 use tessera_model::Timestamp;
 
 use crate::proxy;
@@ -77,14 +77,50 @@ fn a_prune_of_a_folder_leaves_no_old_upload_and_no_empty_period() {
     [10..100, 100..190].into_iter().for_each(|times| _ = ship(&archive, 1, all(times), &[]));
     [10, 150].into_iter().for_each(|at| _ = base(at).write(&archive, &[]));
     let periods = || fs::read_dir(folder.path().join("slices")).unwrap().map(|it| it.unwrap().path());
-    let uploads = [periods().min().unwrap().join("old#1"), folder.path().join("bases/old#1")];
+    let old = format!("{:020}-1-2-3#1", 10);
+    let uploads = [periods().min().unwrap().join(&old), folder.path().join("bases").join(&old)];
     uploads.iter().for_each(|it| fs::File::create(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
-    let under_way = folder.path().join("bases/new#1");
+    let under_way = folder.path().join(format!("bases/{:020}-1-2-3#1", 190));
     fs::write(&under_way, "").unwrap();
 
     archive.prune_keeping(Duration::from_nanos(30), Timestamp(190)).unwrap();
     assert!(periods().count() == 1 && !uploads.iter().any(|it| it.exists()) && under_way.exists());
     assert_eq!(restorable(&archive), [150..=190]);
+}
+
+/// A file server shows old objects in snapshots, and has entries that cannot be looked at.
+#[test]
+fn what_others_keep_in_the_archives_folders_is_neither_read_nor_deleted() {
+    let server = Server::start();
+    let path = server.folder.path().join(URL.trim_start_matches("s3://"));
+    let direct = Archive::create(&url(&path), CLUSTER, options()).unwrap();
+    [10..100, 100..190].into_iter().for_each(|times| _ = ship(&direct, 1, all(times), &[]));
+    [10, 150].into_iter().for_each(|at| _ = base(at).write(&direct, &[]));
+    direct.park((Timestamp(20), 1), b"parked").unwrap();
+    direct.put_note(NoteKind::Closed, 190, &[]).unwrap();
+    let mut foreign = vec![];
+    for object in files(&path) {
+        for name in [".snapshot/hourly.0", "~snapshot", "2027-01-10"] {
+            let copy = object.with_file_name(name).join(object.file_name().unwrap());
+            fs::create_dir_all(copy.with_file_name("empty")).unwrap();
+            fs::copy(&object, &copy).unwrap();
+            foreign.extend([copy.with_file_name("empty"), copy]);
+        }
+        let draft = object.with_file_name("draft#1");
+        fs::File::create(&draft).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        foreign.push(draft);
+    }
+    let check = |archive: &Archive| {
+        assert_eq!(problems(archive), [""; 0]);
+        archive.prune_keeping(Duration::from_nanos(30), Timestamp(190)).unwrap();
+        assert_eq!(restorable(archive), [150..=190]);
+        assert_eq!(foreign.iter().find(|it| !it.exists()), None);
+    };
+    check(&Archive::open(URL, at(&server.endpoint, &[])).unwrap());
+    for folder in ["slices", "bases"].map(|name| path.join(name)) {
+        std::os::unix::fs::symlink("lost+found", folder.join("lost+found")).unwrap();
+    }
+    check(&direct);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! What can go wrong. Each error names its object, and says what to do.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use tessera_model::{Cell, ClusterId, Timestamp};
 
-use crate::{Gap, Region};
+use crate::{Gap, Region, Wait};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -51,6 +52,13 @@ pub enum Error {
     /// A feed goes on past it only once the mark is acknowledged.
     #[error("{gap}")]
     Interrupted { gap: Box<Gap>, mark: Timestamp },
+    /// The feed goes on if the slices come after all, or once the mark is acknowledged.
+    #[error(
+        "{wait}, and the feed has waited {} without a sign of them; bring back the nodes that `tessera status` shows as down or \
+         without the archive, and follow again after the last cursor, which skips nothing",
+        humantime::format_duration(Duration::from_secs(silence.as_secs()))
+    )]
+    Overdue { wait: Box<Wait>, silence: Duration, mark: Timestamp },
     #[error("the archive was pruned up to {before}, and no longer has {at}; begin again from a later cut")]
     Pruned { at: Timestamp, before: Timestamp },
     #[error("a temporary file failed ({0}); make room in the folder for temporary files, or choose another")]
@@ -68,11 +76,22 @@ impl Error {
         matches!(self, Self::Unreachable { .. } | Self::Missing { .. })
     }
 
+    /// With what to do if a feed's writes are lost. `command` is the one that takes the acknowledgement.
+    pub fn for_follower(&self, command: &str) -> String {
+        let remedy = |mark| format!("begin again from an export, or restart `{command}` with --acknowledge {mark}");
+        match self {
+            Self::Interrupted { mark, .. } => format!("{self}; {}", remedy(mark)),
+            Self::Overdue { mark, .. } => format!("{self}. If they are gone for good, {}", remedy(mark)),
+            _ => self.to_string(),
+        }
+    }
+
     /// For a message to someone who may not read all keys.
     pub fn hide_keys(&mut self) {
         match self {
             Self::SlicesDiffer { region, .. } => region.hide_keys(),
             Self::Gap(gap) | Self::Interrupted { gap, .. } => gap.region.hide_keys(),
+            Self::Overdue { wait, .. } => wait.gap.region.hide_keys(),
             Self::BasesDiffer { newer, .. } => {
                 *self = Self::Damaged {
                     object: newer.clone(),

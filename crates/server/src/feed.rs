@@ -1,8 +1,9 @@
 //! The `Feed` service, which stands in front of an archive and not of a node.
 //!
-//! It keeps nothing between calls, so a consumer can take its cursor to any server.
+//! It keeps nothing that a call depends on, so a consumer can take its cursor to any server.
 
 mod connection;
+mod overdue;
 mod reader;
 
 use std::collections::HashMap;
@@ -28,6 +29,7 @@ use tonic::{Request, Response, Status};
 use tracing::info;
 
 use self::connection::converse;
+use self::overdue::Overdue;
 use self::reader::{Reader, empty_batch, status_of};
 use crate::grpc::QUESTION_BYTES_MAX;
 use crate::ingress::Ingress;
@@ -40,17 +42,18 @@ const SILENCE_MAX: Duration = Duration::from_millis(900);
 const CALLS_PER_HOLDER_MAX: usize = 64;
 const CONNECTIONS_BYTES_MAX: usize = 256 << 20;
 
-/// Serves until `stop` is cancelled. Feeds go on past gaps with marks up to `acknowledged`.
+/// Serves until `stop` is cancelled. The options say what all feeds do at a gap.
 pub async fn serve(
     archive: Archive,
-    acknowledged: Timestamp,
+    options: FeedOptions,
     listener: TcpListener,
     tls: Option<Tls>,
     stop: CancellationToken,
 ) -> io::Result<()> {
     let source = archive.clone();
     let revocations = tokio::task::spawn_blocking(|| Revocations::of_archive(source)).await??;
-    let feed = FeedServer::new(FeedService { archive, acknowledged, calls: Mutex::default() });
+    let (calls, overdue) = Default::default();
+    let feed = FeedServer::new(FeedService { archive, options, calls, overdue });
     let (reporter, health) = tonic_health::server::health_reporter();
     reporter.set_serving::<FeedServer<FeedService>>().await;
     let routes = Routes::new(feed.max_decoding_message_size(QUESTION_BYTES_MAX))
@@ -67,7 +70,8 @@ pub async fn serve(
 
 struct FeedService {
     archive: Archive,
-    acknowledged: Timestamp,
+    options: FeedOptions,
+    overdue: Arc<Overdue>,
     calls: Mutex<HashMap<Holder, Weak<Semaphore>>>,
 }
 
@@ -85,18 +89,19 @@ impl Feed for FeedService {
 impl FeedService {
     fn begin(&self, caller: &Caller, request: &pb::FollowRequest) -> Result<Batches, Status> {
         let &pb::FollowRequest { ref after, since_unix_ns, ref prefixes, part, parts } = request;
-        let options = FeedOptions::of(prefixes, part, parts.max(1), self.acknowledged);
+        let options = self.options.selecting(prefixes, part, parts.max(1));
         options.prefixes.iter().try_for_each(|prefix| caller.may_follow(prefix))?;
         let after =
             (!after.is_empty()).then(|| after.parse()).transpose().map_err(|error| status_of(&error))?;
         let since =
             (since_unix_ns > 0).then(|| Cursor::since(self.archive.cluster(), Timestamp(since_unix_ns)));
+        self.overdue.check(after.or(since))?;
         let permit = self.admit(caller.holder())?;
         let action = format!("follow the feed of {:?}", options.prefixes);
         info!(target: AUDIT, who = caller.name(), from = %caller.address(), action, "asked");
 
         let (sender, batches) = mpsc::channel(1);
-        let (archive, reader) = (self.archive.clone(), Reader::new(caller.clone(), sender));
+        let (archive, reader) = (self.archive.clone(), Reader::new(caller.clone(), sender, self.overdue.clone()));
         let read = move || {
             reader.run(&archive, after.or(since), options);
             drop(permit);

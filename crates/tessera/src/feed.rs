@@ -11,13 +11,12 @@ use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde_json::json;
-use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, Transaction};
+use tessera_archive::{Archive, Cursor, Event, Feed, FeedOptions, Transaction};
 use tessera_model::{Timestamp, Version};
 use tessera_protocol::disk::verdict_of;
 
-use crate::backup::{Access, time, to_stdout};
+use crate::backup::{Access, exit_of, time, to_stdout};
 use crate::data::verdict_parts;
-use crate::exit::Exit;
 use crate::logging::Log;
 use crate::output::{note, unescape};
 
@@ -58,9 +57,27 @@ pub struct Args {
     /// Only this share of the transactions, counted from 0, so that N consumers can divide the work
     #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = parse_part)]
     part: (u32, u32),
-    /// Go on past a gap, where transactions may be missing or lack writes. The error that stops the feed there names the mark
+    #[command(flatten)]
+    gaps: Gaps,
+}
+
+/// What a feed does where the archive lacks writes.
+#[derive(clap::Args)]
+struct Gaps {
+    /// Go on past a gap, where transactions may be missing or lack writes. The error that stops a feed there names the mark
     #[arg(long, value_name = "MARK", value_parser = time::parse)]
     acknowledge: Option<Timestamp>,
+    /// Fail at a gap once the nodes that could fill it have been silent for so long. The feed can then be followed again [default: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    patience: Option<Duration>,
+}
+
+impl Gaps {
+    fn options(&self) -> FeedOptions {
+        let usual = FeedOptions::default();
+        let silence_max = self.patience.unwrap_or(usual.silence_max);
+        FeedOptions { acknowledged: self.acknowledge.unwrap_or_default(), silence_max, ..usual }
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -76,11 +93,11 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { command, from, access, since, after, until, prefix, part: (part, parts), acknowledge } = args;
+    let Args { command, from, access, since, after, until, prefix, part: (part, parts), gaps } = args;
     if let Some(Command::Serve(args)) = command {
         return serve::run(*args).await;
     }
-    let options = FeedOptions::of(&prefix, part, parts, acknowledge.unwrap_or_default());
+    let options = gaps.options().selecting(&prefix, part, parts);
     let work = move || {
         let archive = Archive::open(&from.expect("the flag is required"), access.options())?;
         let start = after.or(since.map(|time| Cursor::since(archive.cluster(), time)));
@@ -106,9 +123,8 @@ fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<(
             Ok(Event::Resolved(time, _)) => Ok(time.min(until)),
             Ok(Event::Waiting(wait)) => Err(wait.to_string()),
             Err(error) if error.may_pass() => Err(error.to_string()),
-            Err(Error::Interrupted { gap, mark }) => {
-                let advice = format!("begin again from an export, or go on with --acknowledge {mark}");
-                return Err(Exit::Refused.because(format!("{gap}; {advice}")));
+            Err(error) if let Some(exit) = exit_of(&error) => {
+                return Err(exit.because(error.for_follower("tessera feed")));
             }
             Err(error) => return Err(error.into()),
         };

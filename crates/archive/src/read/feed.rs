@@ -76,12 +76,15 @@ pub struct FeedOptions {
     pub acknowledged: Timestamp,
     /// While it stands still, it looks twice in this time whether the slices that it waits for are lost.
     pub patience: Duration,
+    /// It fails with [`Error::Overdue`] once the nodes that may have those slices have been silent for so long.
+    pub silence_max: Duration,
 }
 
 impl Default for FeedOptions {
     fn default() -> Self {
-        let patience = Duration::from_secs(10);
-        Self { prefixes: vec![Key::default()], part: 0, parts: 1, acknowledged: Timestamp(0), patience }
+        let (patience, silence_max) = (Duration::from_secs(10), Duration::from_secs(300));
+        let (prefixes, acknowledged) = (vec![Key::default()], Timestamp(0));
+        Self { prefixes, part: 0, parts: 1, acknowledged, patience, silence_max }
     }
 }
 
@@ -156,9 +159,9 @@ impl Stretch {
 
 impl FeedOptions {
     /// No prefixes stand for all keys.
-    pub fn of(prefixes: &[impl AsRef<[u8]>], part: u32, parts: u32, acknowledged: Timestamp) -> Self {
+    pub fn selecting(&self, prefixes: &[impl AsRef<[u8]>], part: u32, parts: u32) -> Self {
         let prefixes = prefixes.iter().map(Key::new).chain(prefixes.is_empty().then(Key::default));
-        Self { prefixes: prefixes.collect(), part, parts, acknowledged, ..Self::default() }
+        Self { prefixes: prefixes.collect(), part, parts, ..*self }
     }
 
     fn select(&self, mut transaction: Transaction) -> Option<Transaction> {
@@ -333,7 +336,8 @@ impl Feed {
         self.archive.check_kept(at)?;
         self.stall.take_if(|stall| stall.at != at);
         let stall = self.stall.get_or_insert_with(|| Stall::new(at));
-        let (finding, debtors) = (stall.search(&self.archive, &self.options)?, stall.debtors.clone());
+        let finding = stall.search(&self.archive, &self.options)?;
+        let (debtors, silence) = (stall.debtors.clone(), stall.silence);
         if self.waits.is_multiple_of(POLLS_PER_IDLE_LOOK) || finding.is_some() {
             self.look_for_idle(at)?;
         }
@@ -345,9 +349,12 @@ impl Feed {
                 self.excused = end;
                 Ok(None)
             }
-            Some(Finding::Lost(end)) => {
-                gap.region.times.end = gap.region.times.end.min(end);
-                Err(Error::Interrupted { gap: gap.into(), mark: end })
+            Some(Finding::Lost(mark) | Finding::Overdue(mark)) => {
+                gap.region.times.end = gap.region.times.end.min(mark);
+                Err(match debtors {
+                    None => Error::Interrupted { gap: gap.into(), mark },
+                    Some(_) => Error::Overdue { wait: Wait { gap, debtors }.into(), silence, mark },
+                })
             }
             None => Ok(Some(Wait { gap, debtors })),
         }

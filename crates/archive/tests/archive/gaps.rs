@@ -158,13 +158,54 @@ fn an_archive_wants_no_pruned_time_that_its_bases_do_without() {
     assert_eq!(archive.wants_from(Timestamp(10)).unwrap(), [all(30..35), all(60..u64::MAX)]);
 }
 
-/// Nothing in the archive tells this from a member that will bring the writes.
+fn impatient(archive: &Archive, time: u64) -> Feed {
+    let (patience, silence_max) = Default::default();
+    archive.follow(Some(since(time)), FeedOptions { patience, silence_max, ..FeedOptions::default() }).unwrap()
+}
+
+/// Nothing in the archive tells this from a member that will bring the writes. Without a note, the cluster is gone or is old.
 #[test]
-#[should_panic = "the feed still waits"]
 fn a_feed_stops_at_writes_that_are_lost_though_a_member_is_down() {
+    for (notes, words) in [(&[(1, 510)][..], "n2 may"), (&[(1, 510), (2, 20)], "n2 may"), (&[], "no node has said")] {
+        let (_folder, archive) = fresh();
+        stuck(&archive);
+        go_on(&archive);
+        notes.iter().for_each(|&(node, from)| owe(&archive, node, from, (1, 2)));
+        let stopped = given(&mut impatient(&archive, 20));
+        assert!(matches!(stopped, Err(Error::Overdue { mark: Timestamp(250), .. })), "the feed still waits");
+        fails_with(stopped, &[words, "follow again"]);
+    }
+}
+
+#[test]
+fn a_feed_whose_slices_were_overdue_goes_on_with_every_write_once_they_come() {
     let (_folder, archive) = fresh();
     stuck(&archive);
     go_on(&archive);
-    owe(&archive, 1, 510, (1, 2));
-    assert!(given(&mut follower(&archive, 20, 0)).is_err(), "the feed still waits");
+    let mut feed = impatient(&archive, 20);
+    fails_with(given(&mut feed), &["follow again"]);
+    for _ in 0..50 {
+        owe(&archive, 2, 20, (1, 2));
+        assert!(matches!(feed.poll(), Ok(Event::Waiting(_))), "a node is at work on them");
+    }
+    fails_with(given(&mut feed), &["follow again"]);
+    [20..100, 100..200, 200..250].into_iter().for_each(|times| {
+        let [lower, upper] = halves(times.clone());
+        ship(&archive, 2, upper, &[put(times.start + 6, "z", "1")]);
+        if times.start == 100 {
+            ship(&archive, 2, lower, &[]);
+        }
+    });
+    assert_eq!(given(&mut feed).unwrap(), [25, 26, 106, 205, 206, 305, 405, 505]);
+}
+
+#[test]
+fn a_range_that_is_only_stuck_fails_no_feed_and_hides_no_earlier_gap() {
+    let (_folder, archive) = fresh();
+    stuck(&archive);
+    let mut feed = impatient(&archive, 20);
+    assert!(given(&mut feed).unwrap().is_empty());
+    let [_, upper] = halves(250..300);
+    ship(&archive, 2, upper, &[]);
+    fails_with(given(&mut impatient(&archive, 20)), &["between 20 and 250"]);
 }

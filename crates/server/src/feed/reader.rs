@@ -1,5 +1,6 @@
 //! The thread that reads the archive for one call. It is never more than a batch or two ahead of its consumer.
 
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use tokio::sync::mpsc::Sender;
 use tonic::Status;
 use tracing::warn;
 
+use super::overdue::Overdue;
 use crate::Caller;
 
 /// A batch ends with the transaction that takes it past this.
@@ -23,6 +25,7 @@ const USUAL_WAIT: Duration = Duration::from_secs(3);
 pub struct Reader {
     caller: Caller,
     consumer: Sender<Result<pb::FeedBatch, Status>>,
+    overdue: Arc<Overdue>,
     transactions: Vec<pb::FeedTransaction>,
     bytes: usize,
     /// The keys and values of a batch are cut from this.
@@ -31,10 +34,11 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(caller: Caller, consumer: Sender<Result<pb::FeedBatch, Status>>) -> Self {
+    pub fn new(caller: Caller, consumer: Sender<Result<pb::FeedBatch, Status>>, overdue: Arc<Overdue>) -> Self {
         Self {
             caller,
             consumer,
+            overdue,
             transactions: vec![],
             bytes: 0,
             buffer: BytesMut::new(),
@@ -42,33 +46,44 @@ impl Reader {
         }
     }
 
-    /// Returns once the consumer has gone, or has been told of an error.
+    /// Returns once the consumer has gone, or has been told of an error and no call is refused for it.
     pub fn run(mut self, archive: &Archive, start: Option<Cursor>, options: FeedOptions) {
-        if let Err(mut error) = archive.follow(start, options).and_then(|feed| self.pass_on(feed)) {
-            warn!(who = self.caller.name(), "a feed has ended: {}", status_of(&error).message());
-            if !self.reads_all_keys() {
-                error.hide_keys();
-            }
-            _ = self.consumer.blocking_send(Err(status_of(&error)));
+        let mut feed = match archive.follow(start, options) {
+            Ok(feed) => feed,
+            Err(error) => return self.fail(error),
+        };
+        let Err(error) = self.pass_on(&mut feed) else { return };
+        let watches = self.overdue.begin(&feed, &error);
+        self.fail(error);
+        if watches {
+            self.overdue.watch(feed);
         }
+    }
+
+    fn fail(&self, mut error: Error) {
+        warn!(who = self.caller.name(), "a feed has ended: {}", status_of(&error).message());
+        if !self.reads_all_keys() {
+            error.hide_keys();
+        }
+        _ = self.consumer.blocking_send(Err(status_of(&error)));
     }
 
     fn reads_all_keys(&self) -> bool {
         self.caller.can_read(b"")
     }
 
-    fn pass_on(&mut self, mut feed: Feed) -> Result<(), Error> {
+    fn pass_on(&mut self, feed: &mut Feed) -> Result<(), Error> {
         let mut news_at = Instant::now();
         while !self.consumer.is_closed() {
             match feed.poll() {
                 Ok(Event::Transaction(transaction)) => {
                     self.add(transaction);
                     if self.bytes >= BATCH_BYTES {
-                        self.send(&feed, String::new());
+                        self.send(feed, String::new());
                     }
                 }
                 Ok(Event::Resolved(..)) => {
-                    self.send(&feed, String::new());
+                    self.send(feed, String::new());
                     news_at = Instant::now();
                 }
                 Ok(Event::Waiting(mut wait)) if self.sent_at.elapsed() >= EXPLAINED_EVERY => {
@@ -76,15 +91,15 @@ impl Reader {
                         wait.gap.region.hide_keys();
                     }
                     let is_usual = news_at.elapsed() < USUAL_WAIT;
-                    self.send(&feed, if is_usual { String::new() } else { wait.to_string() });
+                    self.send(feed, if is_usual { String::new() } else { wait.to_string() });
                 }
                 Ok(Event::Waiting(_)) => sleep(Feed::PAUSE),
                 Err(error) => {
                     // Those that may pass name only an object.
                     if error.may_pass() {
-                        self.send(&feed, error.to_string());
+                        self.send(feed, error.to_string());
                     } else if !self.transactions.is_empty() {
-                        self.send(&feed, String::new());
+                        self.send(feed, String::new());
                     }
                     return Err(error);
                 }
@@ -137,15 +152,13 @@ pub fn empty_batch(cursor: Option<Cursor>) -> pb::FeedBatch {
 }
 
 pub fn status_of(error: &Error) -> Status {
-    let message = error.to_string();
+    let message = error.for_follower("tessera feed serve");
     match error {
         // Another server may do better.
         _ if error.may_pass() => Status::unavailable(message),
         Error::NoArchive { .. } | Error::Refused { .. } | Error::Scratch(_) => Status::unavailable(message),
         Error::Invalid(_) | Error::Foreign { .. } => Status::invalid_argument(message),
-        Error::Interrupted { gap, mark } => Status::failed_precondition(format!(
-            "{gap}; begin again from an export, or restart `tessera feed serve` with --acknowledge {mark}"
-        )),
+        Error::Overdue { .. } => Status::unavailable(message),
         Error::Gap(_) | Error::Pruned { .. } => Status::out_of_range(message),
         _ => Status::failed_precondition(message),
     }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tessera_model::Timestamp;
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
+use super::Gaps;
 use crate::address::{Local, local};
-use crate::backup::{Source, time};
+use crate::backup::Source;
 use crate::exit::Exit;
 use crate::logging::Log;
 use crate::serve::bind;
@@ -36,14 +36,13 @@ pub struct Args {
     /// Listen beyond loopback without TLS: whoever reaches the port can read every write
     #[arg(long)]
     insecure: bool,
-    /// Let all consumers go on past a gap, where transactions may be missing or lack writes. The error that stops them there names the mark
-    #[arg(long, value_name = "MARK", value_parser = time::parse)]
-    acknowledge: Option<Timestamp>,
+    #[command(flatten)]
+    gaps: Gaps,
     #[command(flatten)]
     pub log: Log,
 }
 
-pub async fn run(Args { source, listen, insecure, acknowledge, .. }: Args) -> Result<()> {
+pub async fn run(Args { source, listen, insecure, gaps, .. }: Args) -> Result<()> {
     let (address, tls) = (listen.socket, certificate::tls().cloned());
     certificate::guard(address, insecure)?;
     if let Some(holder) = tls.as_ref().map(|tls| tls.identity()).filter(|holder| !holder.role.serves()) {
@@ -60,5 +59,5 @@ pub async fn run(Args { source, listen, insecure, acknowledge, .. }: Args) -> Re
         requested.await;
         stopper.cancel();
     });
-    Ok(tessera_server::feed::serve(archive, acknowledge.unwrap_or_default(), listener, tls, stop).await?)
+    Ok(tessera_server::feed::serve(archive, gaps.options(), listener, tls, stop).await?)
 }

@@ -49,6 +49,49 @@ fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes()
 }
 
 #[test]
+fn a_feed_fails_while_the_only_nodes_with_some_writes_are_down_and_goes_on_once_one_is_back() {
+    use tessera_client::feed::{Feed, Options};
+    let (mut place, old) = (Place::folder(), ["n4", "n5", "n6"]);
+    let (dev, mut bank, first) = start("--nodes 6 --zones 1 --ranges 1", &place);
+    dev.run("settings --autopilot paused").succeeds();
+    place_on(&dev, old);
+    place.go_away();
+    bank.wait_for_transfers(100);
+    bank.close();
+    let drains = old.map(|name| dev.spawn(["node", "drain", name]));
+    drains.into_iter().for_each(|mut drain| drop(drain.wait().succeeds()));
+    old.into_iter().for_each(|name| kill(&dev, name));
+    place.come_back();
+
+    let mut command = place.spawn(&format!("feed --since {first} --patience 1s"));
+    let (_server, address) = crate::feeds::serve(&format!("feed serve --from {} --patience 1s", place.url));
+    let (runtime, mut given) = (tokio::runtime::Runtime::new().unwrap(), vec![]);
+    let mut feed = Feed::new([address], Options { since_unix_ns: first, ..Options::default() }).unwrap();
+    let mut follow = || {
+        let batch = runtime.block_on(feed.next())?;
+        given.extend(batch.transactions.into_iter().map(|transaction| transaction.cursor));
+        Ok(batch.resolved_unix_ns)
+    };
+    let error = eventually("the client hears of it", || follow().err());
+    assert!(matches!(error, tessera_client::Error::NotApplied(_)), "{error}");
+    assert!(error.to_string().contains("n4, n5, n6 may yet ship these"), "{error}");
+    let ended = command.wait();
+    let mut printed = lines_of(&ended.stdout);
+    ended.fails(3, "follow again after the last cursor");
+
+    let _revived = start_again(&dev, "n5", &place);
+    let last = back_up(&dev, &bank, "now");
+    eventually("the client goes on", || follow().ok().filter(|&resolved| resolved >= last));
+    let start = printed.last().map_or(format!("--since {first}"), |it| format!("--after {}", it["cursor"].as_str().unwrap()));
+    printed.extend(lines_of(&place.run(&format!("feed {start} --until {last}")).succeeds()));
+    printed.retain(|line| line["resolved"].is_null());
+    assert_eq!(given, Vec::from_iter(printed.iter().map(|line| line["cursor"].as_str().unwrap())));
+    let mut rows = place.export(first);
+    replay(&mut rows, &printed);
+    assert_same(&rows, &bank.cut(last), last);
+}
+
+#[test]
 fn a_dead_node_whose_fellows_have_its_writes_is_removed_though_the_archive_is_away() {
     let mut place = Place::folder();
     let (dev, mut bank, first) = start("--nodes 4 --zones 1 --ranges 1", &place);

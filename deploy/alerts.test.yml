@@ -441,7 +441,14 @@ tests:
       - {series: 'tessera_archive_ranges_without_base{job="tessera-b", instance="n2"}', values: 0x30 2x40}
       - {series: 'tessera_archive_log_losses_total{job="tessera", instance="n1"}', values: 0x4 1x70}
       - {series: 'tessera_archive_log_losses_total{job="tessera-b", instance="n2"}', values: 0x70}
+      - {series: 'tessera_archive_doubted_gap{job="tessera", instance="n1"}', values: 1x70}
+      - {series: 'tessera_archive_doubted_gap{job="tessera-b", instance="n2"}', values: 0x6 1x2 0x60}
     alert_rule_test:
+      - alertname: TesseraArchiveHasDoubtedWrites
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: tessera, severity: page}
+            exp_annotations: {summary: "The archive has a gap, with writes that an operator must accept or discard"}
       - alertname: TesseraUnshippedWritesDropped
         eval_time: 10m
         exp_alerts:

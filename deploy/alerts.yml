@@ -278,6 +278,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has dropped writes that it had not shipped, so the archive may have a gap"
+      - alert: TesseraArchiveHasDoubtedWrites
+        expr: max by (job) (tessera_archive_doubted_gap) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive has a gap, with writes that an operator must accept or discard"
       - alert: TesseraArchiveLacksBase
         expr: sum by (job) (tessera_archive_ranges_without_base) > 0
         for: 1h

@@ -273,7 +273,9 @@ impl Archive {
         check(name::hash(&encoded) == hash, "its index does not match the hash in its name")?;
         let head: Head = format::decode(&self.bucket, &name, &encoded)?;
         self.check_cluster(head.cluster, || self.bucket.url_of(&name))?;
-        check(self.name_of(&head, &encoded) == name, "it was renamed or moved")?;
+        let usual = self.name_of(&head, &encoded);
+        let is_doubted = matches!(head.contents, Contents::Slices(_)) && name::doubted(&usual) == name;
+        check(usual == name || is_doubted, "it was renamed or moved")?;
         check(bytes - head_bytes == head.body_bytes, "its length has changed")?;
         Ok(Some((Arc::new(Object { name, head_bytes, bytes, origin: head.origin }), head.contents)))
     }

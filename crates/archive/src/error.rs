@@ -52,6 +52,10 @@ pub enum Error {
     /// A feed goes on past it only once the mark is acknowledged.
     #[error("{gap}")]
     Interrupted { gap: Box<Gap>, mark: Timestamp },
+    #[error(
+        "{0}, but for some that a removed node may have forged; decide on those with `tessera backup doubted`"
+    )]
+    Doubted(Box<Gap>),
     /// The feed goes on if the slices come after all, or once the mark is acknowledged.
     #[error(
         "{wait}, and the feed has waited {} without a sign of them; bring back the nodes that `tessera status` shows as down or \
@@ -78,7 +82,8 @@ impl Error {
 
     /// With what to do if a feed's writes are lost. `command` is the one that takes the acknowledgement.
     pub fn for_follower(&self, command: &str) -> String {
-        let remedy = |mark| format!("begin again from an export, or restart `{command}` with --acknowledge {mark}");
+        let remedy =
+            |mark| format!("begin again from an export, or restart `{command}` with --acknowledge {mark}");
         match self {
             Self::Interrupted { mark, .. } => format!("{self}; {}", remedy(mark)),
             Self::Overdue { mark, .. } => format!("{self}. If they are gone for good, {}", remedy(mark)),
@@ -90,7 +95,7 @@ impl Error {
     pub fn hide_keys(&mut self) {
         match self {
             Self::SlicesDiffer { region, .. } => region.hide_keys(),
-            Self::Gap(gap) | Self::Interrupted { gap, .. } => gap.region.hide_keys(),
+            Self::Gap(gap) | Self::Doubted(gap) | Self::Interrupted { gap, .. } => gap.region.hide_keys(),
             Self::Overdue { wait, .. } => wait.gap.region.hide_keys(),
             Self::BasesDiffer { newer, .. } => {
                 *self = Self::Damaged {

@@ -9,6 +9,7 @@
 //! ARCHIVE                                   the cluster's id, and the length of a period
 //! slices/PERIOD/TO-WRITER-LENGTH-HASH       slices, none of which crosses the end of its period
 //! slices/idle/TO-WRITER-LENGTH-HASH         slices without a write, which do (since cluster version 9)
+//! slices/doubted/TO-WRITER-LENGTH-HASH      slices that a removed node may have forged, which no reader takes
 //! slices/.owed/FROM-HASH                    a node has nothing more to ship from before that time (since cluster version 9)
 //! bases/TO-WRITER-LENGTH-HASH               one part
 //! parked/TO-CHECKSUM                        a file of a node's change log
@@ -19,6 +20,7 @@
 
 mod archive;
 mod bucket;
+mod doubted;
 mod error;
 mod format;
 mod idle;
@@ -39,6 +41,7 @@ mod verify;
 mod write;
 
 pub use archive::{Archive, Options, PERIOD_TICKS};
+pub use doubted::{Doubted, DoubtedGap};
 pub use error::{Error, Result, despite_deletions};
 pub use format::block::{Write, WriteView};
 pub use format::head::Origin;

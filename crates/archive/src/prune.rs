@@ -10,7 +10,7 @@ use tessera_model::Timestamp;
 use crate::format::head::{Object, Slice, Stored};
 use crate::format::name;
 use crate::region::{Coverage, divide, span_of};
-use crate::{Archive, Error, NoteKind, Region, Result, parked};
+use crate::{Archive, Error, NoteKind, Region, Result, despite_deletions, parked};
 
 /// What was deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
-fn by_object(slices: &[Arc<Stored<Slice>>]) -> impl Iterator<Item = &[Arc<Stored<Slice>>]> {
+pub(crate) fn by_object(slices: &[Arc<Stored<Slice>>]) -> impl Iterator<Item = &[Arc<Stored<Slice>>]> {
     slices.chunk_by(|a, b| Arc::ptr_eq(&a.object, &b.object))
 }
 
@@ -57,7 +57,9 @@ impl Archive {
         // A reader may still be at work on what was joined in the last period.
         let repeats = despite_rivals(|| self.prune_repeats(Timestamp(0)..now - self.period()))?;
         let mut pruned = Pruned { objects: old.objects + repeats.objects, bytes: old.bytes + repeats.bytes };
-        for folder in [name::SLICES, name::IDLE, NoteKind::Owed.folder(), name::BASES, parked::FOLDER] {
+        despite_deletions(|| self.doubted())?.delete_needless(&mut pruned)?;
+        let owed = NoteKind::Owed.folder();
+        for folder in [name::SLICES, name::IDLE, name::DOUBTED, owed, name::BASES, parked::FOLDER] {
             self.bucket.sweep(folder, UNIX_EPOCH + Duration::from_nanos((now - keep).0), &mut pruned)?;
         }
         Ok(pruned)
@@ -159,7 +161,11 @@ impl Archive {
         Ok(pruned)
     }
 
-    fn delete<'a>(&self, objects: impl Iterator<Item = &'a Object>, pruned: &mut Pruned) -> Result<()> {
+    pub(crate) fn delete<'a>(
+        &self,
+        objects: impl Iterator<Item = &'a Object>,
+        pruned: &mut Pruned,
+    ) -> Result<()> {
         let names = objects.map(|object| {
             *pruned = Pruned { objects: pruned.objects + 1, bytes: pruned.bytes + object.bytes };
             object.name.clone()

@@ -114,6 +114,12 @@ impl Sealed {
     pub fn bytes(&self) -> u64 {
         self.head.len() as u64 + self.body_bytes
     }
+
+    /// Has these slices stored among the [doubted](crate::Doubted) ones.
+    #[must_use]
+    pub fn doubted(self) -> Self {
+        Self { name: format::name::doubted(&self.name), ..self }
+    }
 }
 
 /// Builds one object of all the slices that a node has to ship.

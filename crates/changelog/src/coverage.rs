@@ -3,6 +3,7 @@
 //! The first mark of a span says that no earlier write has reached its `unwritten`, so the log has all from there on.
 //! Each mark says up to when they have all come. That lasts until the span's rows change in a way that no write shows.
 //! A copy is such a change, but it may leave some times intact for which no mark has come yet.
+//! What the log was whole for when its span was voided is *doubted* from then on.
 
 use std::ops::Range;
 
@@ -50,6 +51,13 @@ pub struct Break {
     pub whole: Regions,
 }
 
+/// Which of a log's times to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Trusted,
+    Doubted,
+}
+
 #[derive(Default)]
 pub struct Coverage {
     /// Where further marks may add later times.
@@ -57,6 +65,7 @@ pub struct Coverage {
     closed: Regions,
     /// Times from before a copy, which further marks may still close.
     awaited: Regions,
+    pub doubted: Regions,
 }
 
 impl Coverage {
@@ -67,13 +76,23 @@ impl Coverage {
     }
 
     /// One for each [`Note::Break`].
-    pub fn breaks<'a>(notes: impl Iterator<Item = &'a Note>) -> impl Iterator<Item = Break> {
-        let mut coverage = Self::default();
-        notes.filter_map(move |note| {
+    pub fn breaks<'a>(notes: impl Iterator<Item = &'a Note>, kind: Kind) -> Vec<Break> {
+        let (mut coverage, mut breaks) = (Self::default(), Vec::new());
+        for note in notes {
             coverage.add(note);
-            let Note::Break(span) = note else { return None };
-            Some(Break { span: span.clone(), whole: coverage.closed.within(span).collect() })
-        })
+            match note {
+                Note::Break(span) => {
+                    let doubted = coverage.doubted.within(span).filter(|_| kind == Kind::Doubted);
+                    let whole = coverage.closed.within(span).chain(doubted).collect();
+                    breaks.push(Break { span: span.clone(), whole });
+                }
+                Note::Void(span) if kind == Kind::Trusted => {
+                    breaks.iter_mut().for_each(|it| it.whole = it.whole.without(&all_times(span)))
+                }
+                Note::Void(_) | Note::Mark(_) | Note::Copy(..) => {}
+            }
+        }
+        breaks
     }
 
     fn add(&mut self, note: &Note) {
@@ -100,6 +119,7 @@ impl Coverage {
             self.settle_awaited(note);
         }
         if let Note::Void(span) = note {
+            self.closed.within(span).for_each(|region| self.doubted.add(&region));
             self.closed = self.closed.without(&all_times(span));
         } else if let Note::Mark(mark) = note {
             for keys in Vec::from_iter(self.open.gaps(&keys)) {

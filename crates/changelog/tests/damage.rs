@@ -2,6 +2,8 @@
 
 #[path = "damage/breaks.rs"]
 mod breaks;
+#[path = "damage/doubted.rs"]
+mod doubted;
 #[path = "damage/failures.rs"]
 mod failures;
 

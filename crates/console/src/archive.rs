@@ -18,13 +18,15 @@ pub struct ArchiveHealth {
     pub failures: BTreeMap<String, String>,
     /// Since their start. The archive has a gap unless other replicas had those writes.
     pub nodes_that_dropped_writes: BTreeSet<String>,
+    /// It has a gap, with writes that a removed node may have forged.
+    pub has_doubted_gap: bool,
 }
 
 impl ArchiveHealth {
     /// `None` if the map names no archive.
     pub fn of<'a>(map: &Map, reports: impl IntoIterator<Item = &'a pb::ReportResponse>) -> Option<Self> {
         let (since, mut failures) = (map.archive()?.since.0, BTreeMap::new());
-        let mut nodes_that_dropped_writes = BTreeSet::new();
+        let (mut nodes_that_dropped_writes, mut has_doubted_gap) = (BTreeSet::new(), false);
         let mut ranges: BTreeMap<_, Vec<_>> =
             map.ranges().filter(|range| !range.is_system()).map(|range| (range.id, vec![])).collect();
         for report in reports {
@@ -35,6 +37,7 @@ impl ArchiveHealth {
                 failures.insert(report.name.clone(), archive.failure.clone());
             }
             nodes_that_dropped_writes.extend((archive.log_losses > 0).then(|| report.name.clone()));
+            has_doubted_gap |= archive.has_doubted_gap;
             for span in &archive.spans {
                 ranges.entry(RangeId(span.range)).and_modify(|spans| spans.push(span));
             }
@@ -48,6 +51,7 @@ impl ArchiveHealth {
             ranges_without_base: ranges.into_keys().collect(),
             failures,
             nodes_that_dropped_writes,
+            has_doubted_gap,
         })
     }
 }

@@ -276,7 +276,8 @@ fn flagged_unavailable(map: &Map) -> BTreeSet<RangeId> {
 
 fn archive(out: &mut Exposition, status: Option<ArchiveStatus>) {
     out.gauge("tessera_archive_set", "Whether the map names an archive.").value(u8::from(status.is_some()));
-    let ArchiveStatus { failure, log_bytes, log_losses, spans, .. } = status.unwrap_or_default();
+    let ArchiveStatus { failure, log_bytes, log_losses, has_doubted_gap, spans, .. } =
+        status.unwrap_or_default();
     out.gauge(
         "tessera_archive_lag_seconds",
         "How old the newest archived time is, in the slowest of this node's ranges.",
@@ -293,6 +294,8 @@ fn archive(out: &mut Exposition, status: Option<ArchiveStatus>) {
         .value(log_bytes);
     out.counter("tessera_archive_log_losses_total", "Times that the node has dropped unshipped writes.")
         .value(log_losses);
+    out.gauge("tessera_archive_doubted_gap", "Whether a gap has writes that a removed node may have forged.")
+        .value(u8::from(has_doubted_gap));
 }
 
 fn connections(out: &mut Exposition, host: &Host) {

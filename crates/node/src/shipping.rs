@@ -9,6 +9,7 @@
 mod access;
 mod audit;
 mod bases;
+mod doubted;
 mod known;
 mod owed;
 mod parking;
@@ -17,6 +18,7 @@ mod settings;
 mod slices;
 mod yielding;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::HashMap;
@@ -55,6 +57,8 @@ pub struct ArchiveStatus {
     pub log_bytes: u64,
     /// How often its log has dropped writes that may not be archived.
     pub log_losses: u64,
+    /// By its last look, the archive has doubted slices in a gap.
+    pub has_doubted_gap: bool,
     /// It holds no range any more, but has yet to ship some of their times.
     pub has_leftovers: bool,
     /// As [`Changelog::unshipped_from`].
@@ -78,6 +82,7 @@ impl Archiver {
             unshipped_from,
             since: link.since,
             failure,
+            has_doubted_gap: link.has_doubted_gap.load(Relaxed),
             log_bytes: link.with_log(Changelog::bytes)?,
             log_losses: link.with_log(Changelog::losses)?,
             spans,
@@ -165,6 +170,7 @@ impl<'a> Shipping<'a> {
             meters: meters.clone(),
             known: Known::new().into(),
             debts: Mutex::default(),
+            has_doubted_gap: false.into(),
             failures: Default::default(),
             line: Line { inbox: Some(inbox.clone()), has_order: false }.into(),
         });
@@ -176,6 +182,7 @@ impl<'a> Shipping<'a> {
         link.spawn("ship-joined", move |link| slices::join(link, received))?;
         link.spawn("ship-parked", parking::keep_short)?;
         link.spawn("ship-owed", owed::keep_noted)?;
+        link.spawn("ship-doubted", doubted::keep)?;
         link.spawn("ship-audit", audit::keep)?;
         link.spawn("ship-bases", bases::keep)
     }
@@ -233,6 +240,7 @@ struct Link {
     known: Mutex<Known>,
     /// As they were last read.
     debts: Mutex<Debts>,
+    has_doubted_gap: AtomicBool,
     /// For each [`Job`].
     failures: [Mutex<Option<String>>; 4],
     line: Mutex<Line>,
@@ -249,6 +257,7 @@ enum Job {
     Slices,
     Bases,
     Audit,
+    Doubted,
 }
 
 impl Link {

@@ -101,7 +101,8 @@ impl FeedService {
         info!(target: AUDIT, who = caller.name(), from = %caller.address(), action, "asked");
 
         let (sender, batches) = mpsc::channel(1);
-        let (archive, reader) = (self.archive.clone(), Reader::new(caller.clone(), sender, self.overdue.clone()));
+        let (archive, reader) =
+            (self.archive.clone(), Reader::new(caller.clone(), sender, self.overdue.clone()));
         let read = move || {
             reader.run(&archive, after.or(since), options);
             drop(permit);

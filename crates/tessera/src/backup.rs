@@ -3,6 +3,7 @@
 mod access;
 mod confirm;
 mod control;
+mod doubted;
 mod health;
 mod last_copy;
 mod newest;
@@ -82,6 +83,15 @@ pub enum Command {
         #[command(flatten)]
         source: Source,
     },
+    /// Show, accept or discard writes that could fill a gap, but that a removed node may have forged
+    ///
+    /// Under TLS, a node that was cut off together with one that is then removed does not ship what it has logged meanwhile.
+    /// It sets that aside in the archive, where no feed or restore reads it. Needs no cluster.
+    #[command(after_help = "\
+Examples:
+  tessera backup doubted --from s3://backups/ledger --writes
+  tessera backup doubted --from s3://backups/ledger --accept")]
+    Doubted(doubted::Args),
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
@@ -93,6 +103,7 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
             upkeep::verify(source, resume.unwrap_or_default(), common).await
         }
         Command::Prune { keep, source } => upkeep::prune(source, keep, common).await,
+        Command::Doubted(args) => doubted::run(args, common).await,
     }
 }
 

@@ -146,7 +146,7 @@ fn follow(mut feed: Feed, until: Timestamp, stdout: &mut impl Write) -> Result<(
 }
 
 /// Nothing in a line needs escaping.
-fn spell(line: &mut String, Transaction { cursor, outcome, writes }: &Transaction) -> fmt::Result {
+pub fn spell(line: &mut String, Transaction { cursor, outcome, writes }: &Transaction) -> fmt::Result {
     let field = |line: &mut String, start: &str, bytes: Option<&[u8]>| {
         line.push_str(start);
         let Some(bytes) = bytes else { return line.push_str("null") };

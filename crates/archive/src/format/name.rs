@@ -6,6 +6,7 @@ pub use xxhash_rust::xxh3::xxh3_128 as hash;
 
 pub const SLICES: &str = "slices";
 pub const IDLE: &str = "slices/idle";
+pub const DOUBTED: &str = "slices/doubted";
 pub const BASES: &str = "bases";
 
 pub struct Parsed {
@@ -33,6 +34,11 @@ pub fn period(start: Timestamp) -> String {
 
 pub fn object(folder: &str, to: Timestamp, writer: NodeId, head: &[u8]) -> String {
     format!("{folder}/{}-{writer}-{}-{:032x}", number(to.0), head.len(), hash(head))
+}
+
+/// The name under which an object of slices is set aside.
+pub fn doubted(name: &str) -> String {
+    format!("{DOUBTED}/{}", name.rsplit('/').next().unwrap_or_default())
 }
 
 pub fn parse(name: &str) -> Option<Parsed> {

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::merge::Merge;
 use super::section::{Pace, SectionReader, ahead};
 use super::stall::{Finding, Stall, Wait};
+use super::tiling::Piece;
 use crate::error::require;
 use crate::format::head::{Slice, Stored};
 use crate::region::Coverage;
@@ -126,7 +127,7 @@ pub struct Feed {
 }
 
 /// A stretch of time that is covered for all keys.
-struct Stretch {
+pub(crate) struct Stretch {
     end: Timestamp,
     merge: Merge,
     /// The pieces that the merge has not reached, each with its start.
@@ -134,7 +135,23 @@ struct Stretch {
 }
 
 impl Stretch {
-    fn next(&mut self, cluster: ClusterId) -> Result<Option<Transaction>> {
+    /// The pieces must be in the order of their starts.
+    pub fn of(archive: &Archive, pieces: Vec<Piece>, end: Timestamp) -> Self {
+        let abreast =
+            pieces.partition_point(|piece| piece.region.times.start == pieces[0].region.times.start).max(8);
+        let (archive, pace) = (archive.clone(), Pace(FETCH_BYTES / abreast.min(128) as u64, 1));
+        let readers = pieces.into_iter().map(move |piece| {
+            // A long slice is fetched a little at a time, so it weighs no more than that.
+            (
+                piece.slice.section.bytes().min(pace.0),
+                (piece.region.times.start, archive.read_piece(&piece, pace)),
+            )
+        });
+        let later: Box<dyn Iterator<Item = _> + Send> = Box::new(ahead(readers));
+        Self { end, merge: Merge::default(), later: later.peekable() }
+    }
+
+    pub fn next(&mut self, cluster: ClusterId) -> Result<Option<Transaction>> {
         let Self { merge, later, .. } = self;
         while let Some((_, piece)) =
             later.next_if(|it| merge.peek().is_none_or(|next| it.0 <= next.version.at))
@@ -316,17 +333,7 @@ impl Feed {
             Some(gap) => return self.wait_at(gap),
         };
         let pieces = self.archive.tile(&slices, &Region::all_keys(start..end))?;
-        let abreast = pieces.partition_point(|piece| piece.region.times.start == start).max(8);
-        let (archive, pace) = (self.archive.clone(), Pace(FETCH_BYTES / abreast.min(128) as u64, 1));
-        let readers = pieces.into_iter().map(move |piece| {
-            // A long slice is fetched a little at a time, so it weighs no more than that.
-            (
-                piece.slice.section.bytes().min(pace.0),
-                (piece.region.times.start, archive.read_piece(&piece, pace)),
-            )
-        });
-        let later: Box<dyn Iterator<Item = _> + Send> = Box::new(ahead(readers));
-        self.stretch = Some(Stretch { end, merge: Merge::default(), later: later.peekable() });
+        self.stretch = Some(Stretch::of(&self.archive, pieces, end));
         Ok(None)
     }
 
@@ -352,6 +359,7 @@ impl Feed {
             Some(Finding::Lost(mark) | Finding::Overdue(mark)) => {
                 gap.region.times.end = gap.region.times.end.min(mark);
                 Err(match debtors {
+                    None if self.archive.doubted()?.lie_in(&gap.region) => Error::Doubted(gap.into()),
                     None => Error::Interrupted { gap: gap.into(), mark },
                     Some(_) => Error::Overdue { wait: Wait { gap, debtors }.into(), silence, mark },
                 })

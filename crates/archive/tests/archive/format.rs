@@ -44,6 +44,14 @@ fn the_note_of_what_a_node_owes_is_written_as_it_was() {
     assert!(written == OWED, "it wrote\n{written}");
 }
 
+#[test]
+fn doubted_slices_are_ordinary_ones_in_another_folder() {
+    let (_folder, archive) = fresh();
+    let usual = ship(&archive, 1, all(10..20), &[long()]);
+    let doubted = crate::doubted::set_aside(&archive, 1, all(10..20), &[long()]);
+    assert_eq!(doubted, usual.replace("slices/00000000000000000000/", "slices/doubted/"));
+}
+
 fn pack(folder: &Path) -> String {
     let lines = files(folder).into_iter().map(|path| {
         let name = path.strip_prefix(folder).unwrap().display();

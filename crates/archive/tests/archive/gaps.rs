@@ -7,7 +7,7 @@ use tessera_model::{Epoch, NodeId, Timestamp};
 
 use crate::support::*;
 
-fn follower(archive: &Archive, time: u64, acknowledged: u64) -> Feed {
+pub fn follower(archive: &Archive, time: u64, acknowledged: u64) -> Feed {
     let options = FeedOptions {
         acknowledged: Timestamp(acknowledged),
         patience: Duration::ZERO,
@@ -17,7 +17,7 @@ fn follower(archive: &Archive, time: u64, acknowledged: u64) -> Feed {
 }
 
 /// The times of the transactions, from as many polls as it takes to give up.
-fn given(feed: &mut Feed) -> Result<Vec<u64>> {
+pub fn given(feed: &mut Feed) -> Result<Vec<u64>> {
     let all = [drain(feed)?.0, drain(feed)?.0, drain(feed)?.0].concat();
     Ok(all.iter().map(|transaction| transaction.cursor.version.at.0).collect())
 }
@@ -48,7 +48,7 @@ fn owe(archive: &Archive, node: u32, from: u64, (epoch, members): (u64, u32)) {
         .unwrap();
 }
 
-fn pass_all(archive: &Archive, time: u64) {
+pub fn pass_all(archive: &Archive, time: u64) {
     (1..=2).for_each(|node| owe(archive, node, time, (1, 2)));
 }
 
@@ -160,13 +160,17 @@ fn an_archive_wants_no_pruned_time_that_its_bases_do_without() {
 
 fn impatient(archive: &Archive, time: u64) -> Feed {
     let (patience, silence_max) = Default::default();
-    archive.follow(Some(since(time)), FeedOptions { patience, silence_max, ..FeedOptions::default() }).unwrap()
+    archive
+        .follow(Some(since(time)), FeedOptions { patience, silence_max, ..FeedOptions::default() })
+        .unwrap()
 }
 
 /// Nothing in the archive tells this from a member that will bring the writes. Without a note, the cluster is gone or is old.
 #[test]
 fn a_feed_stops_at_writes_that_are_lost_though_a_member_is_down() {
-    for (notes, words) in [(&[(1, 510)][..], "n2 may"), (&[(1, 510), (2, 20)], "n2 may"), (&[], "no node has said")] {
+    for (notes, words) in
+        [(&[(1, 510)][..], "n2 may"), (&[(1, 510), (2, 20)], "n2 may"), (&[], "no node has said")]
+    {
         let (_folder, archive) = fresh();
         stuck(&archive);
         go_on(&archive);

@@ -1,6 +1,7 @@
 //! The archive's readers, held against a serial model, on a folder and on an S3 server.
 
 mod damage;
+mod doubted;
 mod ends;
 mod format;
 mod gaps;

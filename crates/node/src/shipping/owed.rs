@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use tessera_archive::{Archive, Debtor, Note, Result};
 use tessera_model::{Epoch, NodeId, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
+use tessera_store::Changelog;
 
 use super::{Link, ShippingError};
 use crate::inbox::Command;
@@ -82,7 +83,9 @@ fn debt(link: &Link) -> Option<(Timestamp, Debtor)> {
     duties.iter().all(|duty| is_logged(&duty.span)).then_some(())?;
     let members = map.members().filter(|member| map.may_speak(member.id));
     let members = members.map(|member| (member.id, member.profile.name.clone())).collect();
-    let from = owed.iter().map(|region| region.times.start).fold(noted_at, Ord::min);
+    // This comes second, since times only pass from the one to the other.
+    let doubted_from = link.with_log(Changelog::doubted_from)?;
+    let from = owed.iter().map(|region| region.times.start).chain(doubted_from).fold(noted_at, Ord::min);
     Some((from, Debtor { node: link.me, noted_at, epoch: map.epoch(), members }))
 }
 

@@ -1,10 +1,11 @@
 //! Carries out the protocol's orders, each with one object, and has the small ones joined later.
 
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::RwLockReadGuard;
-use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, WriteView};
+use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, Sealed, WriteView};
 use tessera_model::{Span, Timestamp};
 use tessera_protocol::backup::{Ending, Order, Region};
 use tessera_store::{Changelog, Parked, Shipment};
@@ -92,11 +93,11 @@ impl<'a> Shipper<'a> {
     fn carry_out(&mut self, order: &Order) -> Result<(Vec<Region>, Ending), ShippingError> {
         let (link, archive) = (self.link, self.open());
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
+        let read = |log: &Changelog, fetch: Fetch| log.slices(order, period, fetch);
         // Even without an archive, since this also trims what other holders have shipped.
-        let Some(shipment) = read_slices(link, archive.as_ref().ok().copied(), order, period)? else {
+        let Some(shipment) = read_log(link, archive.as_ref().ok().copied(), read)? else {
             return archive.map(|_| (vec![], Ending::Failed));
         };
-        let is_idle = shipment.is_idle(period);
         let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
         let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
         if let Some(error) = shipment.failure {
@@ -113,15 +114,8 @@ impl<'a> Shipper<'a> {
         }
         self.settings.check(archive, &link.map())?;
 
-        let origin = link.origin();
-        let mut object = if is_idle { archive.idle_writer(origin) } else { archive.slice_writer(origin) };
-        for slice in &shipment.slices {
-            let Region { span, times } = slice.region.clone();
-            let writes = slice.writes.iter().map(|(version, cell, value)| WriteView { version, cell, value });
-            object.add_views(tessera_archive::Region { span, times }, NEVER_RESUMED, writes)?;
-        }
+        let mut object = object_of(link, archive, &shipment)?;
         link.with_log(|log| log.recycle(shipment.slices));
-        let mut object = object.finish()?;
         archive.put(&mut object)?;
         link.meters.add(Meter::ArchivedSliceBytes, object.bytes());
         _ = self.receipts.try_send(object.receipt());
@@ -129,16 +123,33 @@ impl<'a> Shipper<'a> {
     }
 }
 
-/// `None` once the incarnation has ended, or if they need what is parked in an archive that could not be opened.
-fn read_slices(
+pub(super) fn object_of(
+    link: &Link,
+    archive: &Archive,
+    shipment: &Shipment,
+) -> tessera_archive::Result<Sealed> {
+    let (origin, is_idle) = (link.origin(), shipment.is_idle(archive.period()));
+    let mut object = if is_idle { archive.idle_writer(origin) } else { archive.slice_writer(origin) };
+    for slice in &shipment.slices {
+        let Region { span, times } = slice.region.clone();
+        let writes = slice.writes.iter().map(|(version, cell, value)| WriteView { version, cell, value });
+        object.add_views(tessera_archive::Region { span, times }, NEVER_RESUMED, writes)?;
+    }
+    object.finish()
+}
+
+/// Reads what the log has parked. It fails without an error if there is no archive, or no incarnation.
+type Fetch<'a> = &'a mut dyn FnMut(Parked, Range<u64>) -> Result<Vec<u8>, Option<tessera_archive::Error>>;
+
+/// `None` once the incarnation has ended, or if the slices need what is parked in an archive that could not be opened.
+pub(super) fn read_log(
     link: &Link,
     archive: Option<&Archive>,
-    order: &Order,
-    period: Duration,
+    read: impl FnOnce(&Changelog, Fetch) -> Result<Shipment, Option<tessera_archive::Error>>,
 ) -> tessera_archive::Result<Option<Shipment>> {
     let mut guard = link.log.read();
     let Some(log) = guard.clone() else { return Ok(None) };
-    let shipment = log.slices(order, period, |Parked { end, checksum }, place| {
+    let shipment = read(&log, &mut |Parked { end, checksum }, place| {
         let archive = archive.ok_or(None)?;
         // The incarnation must be free to end meanwhile.
         let read = RwLockReadGuard::unlocked(&mut guard, || archive.read_parked((end, checksum), place));

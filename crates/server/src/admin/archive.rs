@@ -89,9 +89,8 @@ pub async fn now(node: &Handle, map: &Map) -> Result<pb::CutNowResponse, Status>
     Ok(pb::CutNowResponse { at: at.0 })
 }
 
-pub fn report(
-    ArchiveStatus { since, failure, spans, has_leftovers, log_losses, unshipped_from, .. }: ArchiveStatus,
-) -> pb::ArchiveReport {
+pub fn report(status: ArchiveStatus) -> pb::ArchiveReport {
+    let ArchiveStatus { since, failure, spans, has_leftovers, log_losses, unshipped_from, .. } = status;
     let span = |SpanStatus { duty, lag, base }| pb::ArchivedSpan {
         range: duty.range.0,
         start: duty.span.start.to_vec().into(),
@@ -111,6 +110,7 @@ pub fn report(
         has_leftovers,
         unshipped_from: unshipped_from.map_or(0, |time| time.0.max(1)),
         log_losses,
+        has_doubted_gap: status.has_doubted_gap,
         failure: failure.unwrap_or_default(),
         spans: spans.into_iter().map(span).collect(),
     }

@@ -34,7 +34,11 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(caller: Caller, consumer: Sender<Result<pb::FeedBatch, Status>>, overdue: Arc<Overdue>) -> Self {
+    pub fn new(
+        caller: Caller,
+        consumer: Sender<Result<pb::FeedBatch, Status>>,
+        overdue: Arc<Overdue>,
+    ) -> Self {
         Self {
             caller,
             consumer,

@@ -150,11 +150,15 @@ pub fn to_stdout(write: impl FnOnce(&mut BufWriter<File>) -> Result<()>) -> Resu
 pub fn exit_of(error: &Error) -> Option<Exit> {
     match error {
         Error::Settings(_) | Error::Invalid(_) | Error::RepeatedKey { .. } => Some(Exit::Invalid),
-        Error::NoArchive { .. } | Error::Unreachable { .. } | Error::Overdue { .. } => Some(Exit::Unreachable),
-        Error::Refused { .. } => Some(Exit::Denied),
-        Error::Gap(_) | Error::Interrupted { .. } | Error::Pruned { .. } | Error::Foreign { .. } => {
-            Some(Exit::Refused)
+        Error::NoArchive { .. } | Error::Unreachable { .. } | Error::Overdue { .. } => {
+            Some(Exit::Unreachable)
         }
+        Error::Refused { .. } => Some(Exit::Denied),
+        Error::Gap(_)
+        | Error::Doubted(_)
+        | Error::Interrupted { .. }
+        | Error::Pruned { .. }
+        | Error::Foreign { .. } => Some(Exit::Refused),
         Error::SlicesDiffer { .. } | Error::BasesDiffer { .. } => Some(Exit::Differ),
         Error::Missing { .. } | Error::Damaged { .. } | Error::NewerFormat { .. } | Error::Scratch(_) => None,
     }

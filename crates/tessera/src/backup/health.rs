@@ -51,6 +51,9 @@ impl fmt::Display for ArchiveStatus {
                 some_of(&health.nodes_that_dropped_writes)
             )?;
         }
+        if health.has_doubted_gap {
+            f.write_str("\nit has a gap, with writes that a removed node may have forged; see `tessera backup doubted`")?;
+        }
         failures(health).iter().try_for_each(|words| write!(f, "\n{words}"))
     }
 }

@@ -82,7 +82,9 @@ fn a_feed_fails_while_the_only_nodes_with_some_writes_are_down_and_goes_on_once_
     let _revived = start_again(&dev, "n5", &place);
     let last = back_up(&dev, &bank, "now");
     eventually("the client goes on", || follow().ok().filter(|&resolved| resolved >= last));
-    let start = printed.last().map_or(format!("--since {first}"), |it| format!("--after {}", it["cursor"].as_str().unwrap()));
+    let start = printed
+        .last()
+        .map_or(format!("--since {first}"), |it| format!("--after {}", it["cursor"].as_str().unwrap()));
     printed.extend(lines_of(&place.run(&format!("feed {start} --until {last}")).succeeds()));
     printed.retain(|line| line["resolved"].is_null());
     assert_eq!(given, Vec::from_iter(printed.iter().map(|line| line["cursor"].as_str().unwrap())));

@@ -1470,6 +1470,7 @@ type ArchiveReport struct {
 	LogLosses     uint64                 `protobuf:"varint,5,opt,name=log_losses,json=logLosses,proto3" json:"log_losses,omitempty"`
 	UnshippedFrom uint64                 `protobuf:"varint,6,opt,name=unshipped_from,json=unshippedFrom,proto3" json:"unshipped_from,omitempty"`
 	TellsOfItsLog bool                   `protobuf:"varint,7,opt,name=tells_of_its_log,json=tellsOfItsLog,proto3" json:"tells_of_its_log,omitempty"`
+	HasDoubtedGap bool                   `protobuf:"varint,8,opt,name=has_doubted_gap,json=hasDoubtedGap,proto3" json:"has_doubted_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1550,13 @@ func (x *ArchiveReport) GetUnshippedFrom() uint64 {
 func (x *ArchiveReport) GetTellsOfItsLog() bool {
 	if x != nil {
 		return x.TellsOfItsLog
+	}
+	return false
+}
+
+func (x *ArchiveReport) GetHasDoubtedGap() bool {
+	if x != nil {
+		return x.HasDoubtedGap
 	}
 	return false
 }
@@ -5920,7 +5928,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05_life\"6\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x04R\brequests\"\x83\x02\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\"\xab\x02\n" +
 	"\rArchiveReport\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12.\n" +
@@ -5929,7 +5937,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"log_losses\x18\x05 \x01(\x04R\tlogLosses\x12%\n" +
 	"\x0eunshipped_from\x18\x06 \x01(\x04R\runshippedFrom\x12'\n" +
-	"\x10tells_of_its_log\x18\a \x01(\bR\rtellsOfItsLog\"\xbb\x01\n" +
+	"\x10tells_of_its_log\x18\a \x01(\bR\rtellsOfItsLog\x12&\n" +
+	"\x0fhas_doubted_gap\x18\b \x01(\bR\rhasDoubtedGap\"\xbb\x01\n" +
 	"\fArchivedSpan\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

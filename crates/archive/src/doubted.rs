@@ -50,6 +50,11 @@ impl Archive {
         Ok(Doubted { archive: self.clone(), slices, wanted })
     }
 
+    /// Only lists them.
+    pub fn doubted_objects(&self) -> Result<Vec<String>> {
+        Ok(self.wait(self.bucket.list(name::DOUBTED, "0"))?.into_iter().map(|object| object.name).collect())
+    }
+
     /// Each log begins at its own time, and no reader needs those before this.
     fn first_base(&self) -> Result<Timestamp> {
         let parts = self.parts(Timestamp::MAX, &mut Err)?;

@@ -29,7 +29,7 @@ def archive(*words):
 
 
 def has_alarm():
-    return bool((status("--probe", via=new) or {}).get("archive", {}).get("has_doubted_gap"))
+    return (status("--probe", via=new) or {}).get("archive", {}).get("has_doubted_gap")
 
 
 os.makedirs(f"{DIR}/s3/backups")
@@ -74,7 +74,14 @@ if not all(node.await_ready() for node in old):
 time.sleep(3)
 bucket.is_away = False
 
-if not until(lambda: has_alarm() or subprocess.run([NEW, "backup", "verify", "--from", URL], capture_output=True).returncode == 0, 30, 1):
+if not until(
+    lambda: (
+        has_alarm()
+        or subprocess.run([NEW, "backup", "verify", "--from", URL], capture_output=True).returncode == 0
+    ),
+    30,
+    1,
+):
     verdict(True, f"no alarm tells of the gap: {archive('backup', 'verify')[1]}")
 if not has_alarm():
     not_staged("some node has kept its log")
@@ -84,13 +91,20 @@ for words in ["feed"], ["backup", "verify"]:
     if code == 0 or "tessera backup doubted" not in text:
         verdict(True, f"{words} does not say what to do")
 alice = base64.b64encode(b"acct/alice").decode()
-if alice not in archive("backup", "doubted", "--writes")[1] or "cover all" not in archive("backup", "doubted")[1]:
+if (
+    alice not in archive("backup", "doubted", "--writes")[1]
+    or "cover all" not in archive("backup", "doubted")[1]
+):
     verdict(True, "the payment is not among the doubted writes")
 discards = bool(os.environ.get("DISCARD"))
-if archive("backup", "doubted", "--discard" if discards else "--accept")[0] or not until(lambda: not has_alarm(), 30):
+if archive("backup", "doubted", "--discard" if discards else "--accept")[0] or not until(
+    lambda: has_alarm() is False, 30
+):
     verdict(True, "the alarm does not end")
 now = "".join(filter(str.isdigit, must("backup", "now", "--json", via=new).splitlines()[-1]))
 code, text = archive("feed", "--until", now)
 if discards:
     verdict(code != 4 or "--acknowledge" not in text, "the feed stops at the gap")
-verdict(code != 0 or alice not in text or archive("backup", "verify")[0] != 0, "the accepted writes fill the gap")
+verdict(
+    code != 0 or alice not in text or archive("backup", "verify")[0] != 0, "the accepted writes fill the gap"
+)

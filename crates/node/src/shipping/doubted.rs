@@ -14,26 +14,31 @@ use super::{Job, Link, ShippingError};
 const WAKE_EVERY: Duration = Duration::from_secs(1);
 /// While the archive has no doubted slices, the nodes look for them in turns of about so many ticks.
 const TURN_TICKS: u32 = 10;
-/// After a look it rests for at least so many times as long.
+/// A look reads the heads of all later slices. Unless the doubted ones change, the next comes after so many times as long.
 const REST_FACTOR: u32 = 10;
 /// An object has as much of the log as this many chunks of a copy.
 const OBJECT_CHUNKS: u64 = 16;
 
 pub(super) fn keep(link: &Link) {
-    let mut next_look_at = Instant::now();
+    let (mut listed, mut next_list_at, mut next_look_at) = (Vec::new(), Instant::now(), Instant::now());
     while link.line.lock().inbox.is_some() {
         thread::sleep(WAKE_EVERY);
         let Some(archive) = link.archive.get() else { continue };
         let has_stored = link.note(Job::Doubted, set_aside(link, archive)) == Some(true);
         let began = Instant::now();
-        if has_stored || began >= next_look_at {
-            let has_any = look(link, archive)
-                .inspect_err(|error| tracing::debug!(%error, "the doubted slices cannot be looked at"))
-                .unwrap_or(has_stored);
-            let turns = if has_any { 1 } else { link.map.lock().members().count() as u32 };
-            let rest = link.destination().tick * TURN_TICKS * turns;
-            next_look_at = Instant::now() + rest.max(began.elapsed() * REST_FACTOR);
+        if !has_stored && began < next_list_at {
+            continue;
         }
+        let looked = archive.doubted_objects().and_then(|objects| {
+            if objects != listed || !objects.is_empty() && began >= next_look_at {
+                look(link, archive)?;
+                (listed, next_look_at) = (objects, began + began.elapsed() * REST_FACTOR);
+            }
+            Ok(())
+        });
+        _ = looked.inspect_err(|error| tracing::debug!(%error, "the doubted slices cannot be looked at"));
+        let turns = if listed.is_empty() { link.map.lock().members().count() as u32 } else { 1 };
+        next_list_at = Instant::now() + link.destination().tick * TURN_TICKS * turns;
     }
 }
 
@@ -59,8 +64,7 @@ fn set_aside(link: &Link, archive: &Archive) -> Result<bool, ShippingError> {
     Ok(has_stored)
 }
 
-/// Returns whether the archive has any.
-fn look(link: &Link, archive: &Archive) -> tessera_archive::Result<bool> {
+fn look(link: &Link, archive: &Archive) -> tessera_archive::Result<()> {
     let doubted = archive.doubted()?;
     let gap = doubted.gaps().into_iter().next();
     let was_raised = link.has_doubted_gap.swap(gap.is_some(), Relaxed);
@@ -70,6 +74,5 @@ fn look(link: &Link, archive: &Archive) -> tessera_archive::Result<bool> {
             "the archive has a gap, and only writes that a removed node may have forged can fill it; see `tessera backup doubted`"
         );
     }
-    doubted.delete_needless(&mut Pruned::default())?;
-    Ok(!doubted.is_empty())
+    doubted.delete_needless(&mut Pruned::default())
 }

@@ -45,7 +45,7 @@ pub struct Slicer {
 const NO_ATTEMPT: Timestamp = Timestamp::MAX;
 
 /// Looks like the writes of a transaction, and is in no slice.
-pub fn sums_before_copy(Intact { until, sums }: &Intact) -> Writes {
+pub fn sums_before_copy(Intact { until, sums, .. }: &Intact) -> Writes {
     let version = Version { at: *until, attempt: AttemptId { time: NO_ATTEMPT, ..AttemptId::default() } };
     Writes::of(version, sums.iter().map(|(key, sum)| (Cell::Value(key.clone()), Some((*sum).into()))))
 }

@@ -12,6 +12,7 @@ use tessera_model::{Cell, Epoch, Key, RangeId, Row, Span, Timestamp};
 pub use self::first_copies::FirstCopy;
 pub(crate) use self::first_copies::lacks_first_rows;
 pub use self::regions::{Region, Regions};
+use crate::format::writes::Writes;
 
 /// What a replica tells its change log, after all the writes that it speaks for (C1).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,9 +29,12 @@ pub struct Mark {
 /// What a replica tells its change log of a copy that it installs while an attempt is stuck.
 #[derive(Clone, Debug)]
 pub struct Intact {
-    /// The copy has no write below this that the old rows lacked. So later marks still vouch for what was logged of those times.
+    /// The copy has no write below this that the old rows lacked, but for `late`. So later marks still vouch for what was logged of
+    /// those times.
     pub until: Timestamp,
-    /// The old rows that the stuck attempts add to. The copy may have adds that passed them, and whose deltas are in no log entry.
+    /// Those of the stuck attempts that the copy has, as if they had been applied to the old rows.
+    pub late: Writes,
+    /// The old rows that the others add to. The copy may have adds that passed them, and whose deltas are in no log entry.
     pub sums: Vec<(Key, i64)>,
 }
 

@@ -127,6 +127,12 @@ impl Floors {
         self.of(id.generation).covers(id.attempt)
     }
 
+    pub(crate) fn exceptions(&self) -> impl Iterator<Item = ShareId> {
+        self.iter().flat_map(|&(generation, ref floor)| {
+            floor.except.iter().map(move |&attempt| ShareId { generation, attempt })
+        })
+    }
+
     pub(crate) fn has_exceptions(&self) -> bool {
         self.iter().any(|(_, floor)| !floor.except.is_empty())
     }

@@ -8,11 +8,13 @@
 //! 3. What a quorum has reached may be *forgotten*. That happens at once if every holder has reached
 //!    it. Otherwise the stragglers get a moment, and then the effects go to the backlog for them.
 
+mod beginnings;
 mod reports;
 mod rounds;
 
 use tessera_model::{GenerationId, Timestamp};
 
+use self::beginnings::Beginnings;
 use self::reports::Reports;
 use self::rounds::Rounds;
 use super::group::Group;
@@ -38,6 +40,7 @@ pub(super) struct FloorTracker {
     may_rise: bool,
     reports: Reports,
     rounds: Rounds,
+    beginnings: Beginnings,
 }
 
 /// Why a replica has no record of an attempt, and will never have one.
@@ -59,6 +62,7 @@ impl FloorTracker {
             may_rise: false,
             reports: Reports::new(group),
             rounds: Rounds::default(),
+            beginnings: Beginnings::default(),
         }
     }
 
@@ -184,10 +188,16 @@ impl FloorTracker {
     }
 
     /// Drops what it has of retired generations, and of nodes that are no longer holders.
-    pub fn follow(&mut self, group: &Group) {
+    pub fn follow(&mut self, former: &Group, group: &Group) {
+        self.beginnings.follow(&former.range, &group.range, &self.reached);
         self.confine(group);
         self.check_if_behind();
         self.reports.follow(group);
+    }
+
+    /// The floors from which it knew them may have been forged.
+    pub fn forget_beginnings(&mut self) {
+        self.beginnings = Beginnings::default();
     }
 
     fn confine(&mut self, group: &Group) {

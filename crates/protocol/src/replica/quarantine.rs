@@ -46,6 +46,9 @@ impl Replica {
 
     /// Begins it afresh, from what the replica has now.
     pub(super) fn restore_quarantine(&mut self, context: &Context, is_on: bool) {
+        if !is_on && self.quarantine.is_some() {
+            self.floors.forget_beginnings();
+        }
         self.quarantine = is_on.then(|| {
             let attempts = self.records.stances().map(|(id, _)| id.attempt.time);
             let floors = self.floors.reached().iter().map(|(_, floor)| floor.bound);
@@ -67,7 +70,8 @@ impl Replica {
     }
 
     pub(super) fn leave_quarantine(&mut self, context: &mut Context) {
-        if self.quarantine.take().is_some() {
+        if self.quarantine.is_some() {
+            self.restore_quarantine(context, false);
             self.catch_up.abandon_copy(context, &self.group);
             self.save_quarantine(context);
         }

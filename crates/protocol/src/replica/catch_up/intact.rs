@@ -2,52 +2,65 @@
 //!
 //! A copy brings writes that no log entry shows. While an attempt is stuck, no mark passes it, so all that was logged since would
 //! count for nothing. But below the floors that the replica has reached, only their exceptions can be missing. Those that the copy lacks too
-//! will be applied here, and logged.
+//! will be applied here, and logged. The copy brings the writes of the others (`late_effects.rs`), which are logged before it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_model::{CellView, Key, Timestamp};
+use tessera_model::{CellView, Key, Row, Timestamp};
 
 use super::Holdings;
 use crate::context::Context;
 use crate::format::attempt::{Effect, ShareId};
 use crate::format::backup::Intact;
+use crate::format::disk::Writes;
 use crate::format::message::History;
 use crate::replica::executor::Executor;
+use crate::replica::late_effects::LateEffects;
 
 /// What becomes an [`Intact`] once some rows are loaded.
 pub(super) struct Draft {
     until: Timestamp,
     /// The keys that the exceptions below that will add to.
     tallied: BTreeSet<Key>,
+    /// The writes of those that the copy has, with another replica's sums.
+    late: Vec<Writes>,
 }
 
 impl Draft {
     /// For a whole copy that replaces sound rows. `None` unless it says more than the marks have.
-    pub fn of(context: &Context, ours: Holdings, copy: &History, remembered: &[Effect]) -> Option<Self> {
+    pub fn of(
+        context: &Context,
+        ours: Holdings,
+        copy: &History,
+        remembered: &[Effect],
+        late: &LateEffects,
+    ) -> Option<Self> {
         let reached = ours.floors.reached();
         context.map.archive()?;
         if ours.group.is_system() {
             return None;
         }
-        let remembered = BTreeSet::from_iter(remembered.iter().map(|effect| effect.id));
-        let is_in_copy = |id: ShareId| {
-            copy.range.generation(id.generation).is_none()
-                || copy.progress.reached.covers(id)
-                || remembered.contains(&id)
-        };
-        let mut draft = Self { until: Timestamp::MAX, tallied: BTreeSet::new() };
+        let remembered = BTreeMap::from_iter(remembered.iter().map(|effect| (effect.id, &effect.writes)));
+        let is_over =
+            |id: ShareId| copy.range.generation(id.generation).is_none() || copy.progress.reached.covers(id);
+        let mut draft = Self { until: Timestamp::MAX, tallied: BTreeSet::new(), late: Vec::new() };
         for generation in ours.group.range.generations().map(|open| open.id) {
             let floor = reached.of(generation);
             draft.until = draft.until.min(floor.bound);
             let exceptions = floor.except.iter().map(|&attempt| ShareId { generation, attempt });
             for id in exceptions.filter(|&id| !ours.has_applied(id)) {
+                if let Some(writes) = remembered.get(&id).copied().or(late.get(id)) {
+                    draft.late.push(writes.within(&ours.group.range.span));
+                    continue;
+                }
                 match ours.records.unfinished_record(id).and_then(|record| record.share()) {
-                    Some(share) if !is_in_copy(id) => {
+                    Some(share) if !is_over(id) => {
                         let tallies = share.body.tallies(share.body.cells().count());
                         let cells = share.body.cells().zip(tallies).filter(|(_, tally)| tally.is_some());
                         draft.tallied.extend(cells.map(|((cell, _), _)| Key::new(cell.key())));
                     }
+                    // It would be remembered, had it been valid.
+                    _ if copy.progress.reached.covers(id) && !copy.progress.forgotten.covers(id) => {}
                     _ => draft.until = draft.until.min(id.attempt.time),
                 }
             }
@@ -57,12 +70,27 @@ impl Draft {
 
     /// `None` until the rows are loaded.
     pub fn finish(self, context: &mut Context, ours: Holdings, executor: &mut Executor) -> Option<Intact> {
-        let cells = self.tallied.iter().map(|key| CellView::Value(key));
+        let Self { mut until, tallied, mut late } = self;
+        let cells =
+            tallied.iter().map(|key| CellView::Value(key)).chain(late.iter().flat_map(Writes::tallied));
         executor.fetch(context, ours.group.id(), cells).then_some(())?;
-        let sum = |key: Key| {
-            let row = executor.fetched_row(context, CellView::Value(&key));
-            Some((key, row.map_or(Some(0), |row| row.value.integer())?))
+        let mut row = |written: &BTreeMap<Key, Option<Row>>, key: &[u8]| {
+            let old = || executor.fetched_row(context, CellView::Value(key));
+            written.get(&Key::new(key)).cloned().unwrap_or_else(old)
         };
-        Some(Intact { until: self.until, sums: self.tallied.into_iter().filter_map(sum).collect() })
+        let version = |writes: &Writes| writes.by_transaction().next().map(|(version, _)| version);
+        late.sort_by_cached_key(version);
+        let (mut all, mut written) = (Writes::default(), BTreeMap::new());
+        for mut writes in late {
+            if !writes.add_up(|cell| Some(row(&written, cell.key()))).is_empty() {
+                until = until.min(version(&writes).unwrap_or_default().at);
+            }
+            let values = writes.iter().filter(|write| matches!(write.cell, CellView::Value(_)));
+            written.extend(values.map(|write| (Key::new(write.cell.key()), write.row())));
+            all.append(&writes);
+        }
+        let sum = |key: Key| Some((row(&written, &key).map_or(Some(0), |row| row.value.integer())?, key));
+        let sums = tallied.into_iter().filter_map(sum).map(|(sum, key)| (key, sum)).collect();
+        Some(Intact { until, late: all, sums })
     }
 }

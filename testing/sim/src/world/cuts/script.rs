@@ -45,6 +45,16 @@ impl Script {
         self.world.archive.removals = self.map().removals();
     }
 
+    /// The slices that nodes have set aside count as shipped, and must be true.
+    #[track_caller]
+    pub fn accept_doubted(&mut self) {
+        let since = self.map().archive().expect("an archive is set").since;
+        for (id, slice) in std::mem::take(&mut self.world.archive.doubted) {
+            self.world.watch_slice(id, &slice).unwrap_or_else(|breach| panic!("{breach:?}"));
+            self.world.archive.shipped.entry(since).or_default().add(&slice.region);
+        }
+    }
+
     /// How many files are parked, and how often any was read.
     pub fn parked(&self) -> (usize, u64) {
         (self.world.archive.parked.len(), self.world.archive.fetches)

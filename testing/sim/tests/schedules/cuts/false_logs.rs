@@ -152,3 +152,70 @@ fn a_removal_spares_what_a_node_had_logged_before_it_heard_from_the_removed_one_
         assert_eq!(cluster.archive_gaps(), [], "after {restarts} restarts");
     }
 }
+
+/// `C5-voided-log-dropped`. The range leaves 1 while that hears from 3 alone, which is then removed. 3 has told it no lie.
+#[test]
+fn what_a_removal_voids_is_set_aside_and_can_fill_the_gap() {
+    for restarts in [0, 2] {
+        let mut cluster = one_range();
+        cluster.run_for(FORGETTING);
+        cluster.take_archive_away(OUTAGE);
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(FORGETTING);
+        cluster.stop(1);
+        for (from, to) in [(1, 4), (2, 5), (3, 6)] {
+            move_range(&mut cluster, 1, from, to);
+        }
+        cluster.destroy(2);
+        restart(&mut cluster, &[4]);
+        cluster.run_for(ms(15_000));
+        let apart = cluster.isolate(&[1, 3]);
+        cluster.start(1);
+        cluster.run_for(ms(15_000));
+        cluster.destroy(3);
+        revoke(&mut cluster, 3);
+        cluster.lift(apart);
+        cluster.run_until(|cluster| cluster.node(1).map().unwrap().has_removed("m3"));
+        for _ in 0..restarts {
+            cluster.run_for(ms(20_000));
+            restart(&mut cluster, &[1]);
+        }
+        cluster.take_archive_away(Duration::ZERO);
+        catch_up(&mut cluster);
+        cluster.run_for(ms(20_000));
+        let written_at = cluster.latest_answered();
+        let lacks_it =
+            |cluster: &Script| cluster.archive_gaps().iter().any(|gap| gap.times.contains(&written_at));
+        assert!(lacks_it(&cluster), "1 has shipped what it had to doubt");
+        cluster.accept_doubted();
+        assert!(!lacks_it(&cluster));
+    }
+}
+
+/// `C1-forged-beginnings`. 4 has had 3 resolve an hour ahead, in a generation that has since been retired.
+#[test]
+fn a_deceived_node_takes_no_later_generation_to_begin_at_forged_fences() {
+    let [mut cluster, earlier] = [(); 2].map(|()| {
+        let mut cluster = backed_up(plan(&[&[1, 3, 4]]));
+        cluster.run_for(FORGETTING);
+        cluster
+    });
+    let away = cluster.isolate(&[3]);
+    move_range(&mut cluster, 1, 4, 2);
+    revoke(&mut cluster, 4);
+    cluster.archive_removals();
+    let apart = cluster.isolate(&[3, 4]);
+    cluster.lift(away);
+    cluster.roll_back_to(4, earlier);
+    [3, 4].into_iter().for_each(|machine| cluster.set_clock(machine, 3_600_000));
+    let forged = cluster.true_time() + ms(3_000_000);
+    cluster.run_until(|cluster| cluster.node(3).duties()[0].resolved > forged);
+    cluster.destroy(4);
+    cluster.set_clock(3, 0);
+    let copies = cluster.count(Event::CopyInstalled);
+    cluster.lift(apart);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > copies);
+    cluster.run_for(FORGETTING);
+    let (resolved, fence) = (cluster.node(3).duties()[0].resolved, cluster.node(1).duties()[0].resolved);
+    assert!(resolved <= fence + TICK * 2, "{resolved:?} is beyond {fence:?}");
+}

@@ -16,7 +16,7 @@ fn ahead_of_the_clocks(mut cluster: Script) -> Script {
 }
 
 #[track_caller]
-fn reach_a_cut(cluster: &mut Script) {
+pub fn reach_a_cut(cluster: &mut Script) {
     let question = cluster.ask_now(7);
     let cut = cluster.await_now(question).unwrap();
     cluster.run_for(TICK * 3);
@@ -142,22 +142,24 @@ fn an_add_that_was_stuck_through_copies_is_shipped_with_the_sum_of_its_order() {
 /// `C4-intact-though-copied`. The attempt ends just before the copy, so the straggler still waits for it when that comes.
 #[test]
 fn a_copy_that_has_the_stuck_attempt_ends_the_log_of_a_replica_that_still_awaits_it() {
-    let mut cluster = backed_up(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-    cluster.take_archive_away(OUTAGE);
-    let parts = withhold_parts(&mut cluster);
-    cluster.append(7, &["k0", "k1"]);
-    cluster.run_for(FORGETTING);
-    cluster.commit(7, &["k0.logged"]);
-    cluster.run_for(FORGETTING);
-    let away = cluster.isolate(&[1]);
-    cluster.commit(7, &["k0.missed"]);
-    cluster.run_for(FORGETTING * 2);
-    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && matches!(message, Message::Share(..)));
-    cluster.lift(parts);
-    cluster.run_until(|cluster| (2..=3).all(|machine| cluster.stored_value(machine, "k0").is_some()));
-    cluster.lift(away);
-    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
-    finish_without_a_gap(cluster);
+    for versions in LAST_TWO {
+        let mut cluster = backed_up(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        cluster.take_archive_away(OUTAGE);
+        let parts = withhold_parts(&mut cluster);
+        cluster.append(7, &["k0", "k1"]);
+        cluster.run_for(FORGETTING);
+        cluster.commit(7, &["k0.logged"]);
+        cluster.run_for(FORGETTING);
+        let away = cluster.isolate(&[1]);
+        cluster.commit(7, &["k0.missed"]);
+        cluster.run_for(FORGETTING * 2);
+        cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && matches!(message, Message::Share(..)));
+        cluster.lift(parts);
+        cluster.run_until(|cluster| (2..=3).all(|machine| cluster.stored_value(machine, "k0").is_some()));
+        cluster.lift(away);
+        cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+        finish_without_a_gap(cluster);
+    }
 }
 
 /// 1 misses the end of the attempt, so its log must not vouch for that time.
@@ -212,20 +214,23 @@ fn copy_to_all_in_haste(cluster: &mut Script, mut while_away: impl FnMut(&mut Sc
     }
 }
 
-/// `C4-hasty-install`, `C4-log-begins-late`, `C4-intact-if-forgotten`. The log of 3 is of no use, so the other two must meet.
+/// `C4-hasty-install`, `C4-log-begins-late`, `C4-intact-if-forgotten`. Before version 10 the log of 3 is of no use, so the
+/// other two must meet.
 #[test]
 fn quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
-    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-    cluster.start_backup(OPERATOR, TICK);
-    withhold_parts(&mut cluster);
-    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
-    cluster.run_for(FORGETTING * 2);
-    copy_to_all_in_haste(&mut cluster, |cluster, machine| {
-        if machine == 3 {
-            cluster.lift_all();
-        }
-    });
-    finish_without_a_gap(cluster);
+    for versions in LAST_TWO {
+        let mut cluster = opened(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        cluster.start_backup(OPERATOR, TICK);
+        withhold_parts(&mut cluster);
+        add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+        cluster.run_for(FORGETTING * 2);
+        copy_to_all_in_haste(&mut cluster, |cluster, machine| {
+            if machine == 3 {
+                cluster.lift_all();
+            }
+        });
+        finish_without_a_gap(cluster);
+    }
 }
 
 /// `C4-copy-ends-at-the-tick`.
@@ -252,35 +257,4 @@ fn copies_within_one_long_tick_leave_no_gap() {
         assert_eq!(cluster.archive_gaps(), []);
         assert!(cluster.archived_until() > Some(now + TICK * 60));
     }
-}
-
-/// While 1 takes its copy and 2 is down, only 3 executes. Its own copy then brings the attempt that was stuck.
-#[test]
-#[should_panic = "the archive has a gap"]
-fn overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
-    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-    cluster.start_backup(OPERATOR, TICK);
-    withhold_parts(&mut cluster);
-    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
-    let write = |cluster: &mut Script| {
-        for _ in 0..160 {
-            add(cluster, 7, &[("k0", 1000)]);
-            cluster.run_for(ms(50));
-        }
-    };
-    write(&mut cluster);
-    cluster.kill(1);
-    write(&mut cluster);
-    cluster.kill(2);
-    for machine in [1, 2] {
-        cluster.start(machine);
-        write(&mut cluster);
-    }
-    cluster.kill(3);
-    cluster.lift_all();
-    write(&mut cluster);
-    cluster.start(3);
-    write(&mut cluster);
-    reach_a_cut(&mut cluster);
-    assert_eq!(cluster.archive_gaps(), [], "the archive has a gap");
 }

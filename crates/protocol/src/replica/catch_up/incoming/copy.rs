@@ -13,6 +13,7 @@ use crate::replica::catch_up::bookmark::Bookmarks;
 use crate::replica::catch_up::source::Odometer;
 use crate::replica::catch_up::{Holdings, tallies};
 use crate::replica::group::Group;
+use crate::replica::late_effects::LateEffects;
 
 pub(super) struct IncomingCopy {
     pub id: CopyId,
@@ -39,6 +40,7 @@ pub(super) struct IncomingCopy {
     /// The chunks, tails and seals that the disk is busy with.
     pub staging: u32,
     pub remembered: Vec<Effect>,
+    pub late_effects: LateEffects,
     pub named: BTreeMap<Key, Option<Row>>,
     pub is_secondhand: bool,
     pub resolved: OwnRows,
@@ -89,6 +91,7 @@ impl IncomingCopy {
             chunks: 0,
             staging: 0,
             remembered: Vec::new(),
+            late_effects: LateEffects::default(),
             named: BTreeMap::new(),
             is_secondhand: false,
             resolved: OwnRows::default(),

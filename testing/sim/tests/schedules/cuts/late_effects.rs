@@ -1,0 +1,143 @@
+//! Attempts that were stuck end while a replica is away, and come with its copy. Its log alone has some of the times since.
+
+use fastrand::Rng;
+
+use super::super::tallies::{add, opened};
+use super::*;
+
+fn without_backlogs() -> Script {
+    let mut plan = Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) };
+    plan.limits.checkpoint_bytes = 64 << 10;
+    let mut cluster = opened(plan);
+    cluster.start_backup(OPERATOR, TICK);
+    cluster
+}
+
+fn write(cluster: &mut Script) {
+    for _ in 0..160 {
+        add(cluster, 7, &[("k0", 1000)]);
+        cluster.run_for(ms(50));
+    }
+}
+
+/// While 1 takes its copy and 2 is down, only 3 executes.
+fn leave_some_times_to_the_third(cluster: &mut Script) {
+    write(cluster);
+    cluster.kill(1);
+    write(cluster);
+    cluster.kill(2);
+    for machine in [1, 2] {
+        cluster.start(machine);
+        write(cluster);
+    }
+}
+
+#[track_caller]
+fn end_without_a_gap(mut cluster: Script) {
+    cluster.start(3);
+    write(&mut cluster);
+    super::gaps::reach_a_cut(&mut cluster);
+    assert_eq!(cluster.archive_gaps(), [], "the archive has a gap");
+    cluster.finish();
+}
+
+/// `C4-late-effects-dropped`, `C4-late-effects-unlogged`, `C5-late-effects-keep-their-sums`.
+#[test]
+fn overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
+    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.start_backup(OPERATOR, TICK);
+    withhold_parts(&mut cluster);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    leave_some_times_to_the_third(&mut cluster);
+    cluster.kill(3);
+    cluster.lift_all();
+    write(&mut cluster);
+    end_without_a_gap(cluster);
+}
+
+/// `C4-late-effects-unjournaled`, `C4-late-effects-not-repeated`.
+#[test]
+fn the_writes_of_an_attempt_that_was_stuck_outlast_checkpoints_and_restarts() {
+    for rounds in [0, 4] {
+        let mut cluster = without_backlogs();
+        withhold_parts(&mut cluster);
+        add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+        leave_some_times_to_the_third(&mut cluster);
+        cluster.kill(3);
+        cluster.lift_all();
+        cluster.run_for(FORGETTING * 2);
+        (0..rounds).for_each(|_| write(&mut cluster));
+        restart(&mut cluster, &[1, 2]);
+        write(&mut cluster);
+        end_without_a_gap(cluster);
+    }
+}
+
+/// `C4-late-effects-kept-for-ever`.
+#[test]
+fn those_writes_are_dropped_once_the_straggler_is_back() {
+    let mut cluster = without_backlogs();
+    withhold_parts(&mut cluster);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    cluster.run_for(FORGETTING * 2);
+    cluster.kill(3);
+    cluster.lift_all();
+    cluster.run_for(FORGETTING * 3);
+    let remembers = |cluster: &Script, machine| cluster.node(machine).remembered().next().is_some();
+    assert!(remembers(&cluster, 1));
+    cluster.start(3);
+    cluster.run_for(FORGETTING * 3);
+    assert!(!(1..=3).any(|machine| remembers(&cluster, machine)));
+}
+
+/// Adds and appends are stuck on two other ranges, which come back apart, while the replicas take copies in any order.
+/// The next goes down as the last one comes up.
+#[test]
+fn no_order_of_copies_and_stuck_attempts_leaves_a_gap_or_a_false_sum() {
+    let seeds: u64 = std::env::var("COPY_ORDERS").map_or(8, |it| it.parse().unwrap());
+    let mut failed = vec![];
+    for seed in 0..seeds {
+        let rng = &mut Rng::with_seed(seed);
+        let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6], &[4, 5, 6]]) });
+        cluster.start_backup(OPERATOR, TICK);
+        let mut rules = Vec::from_iter([2, 3].map(|range| {
+            let generation = cluster.map().range(RangeId(range)).unwrap().current[0].id;
+            cluster.discard_messages(move |_, message| match message {
+                Message::Share(id, ToShare::Part(from, ..)) => [id.generation, *from].contains(&generation),
+                Message::Evaluated(id, ..) => id.generation == generation,
+                _ => false,
+            })
+        }));
+        let mut work = |cluster: &mut Script, rng: &mut Rng| {
+            for _ in 0..160 {
+                let other = ["k1", "k2"][rng.usize(..2)];
+                match rng.u32(..200) {
+                    0..4 => _ = add(cluster, 7, &[("k0", rng.i64(1..100)), (other, 1)]),
+                    4 => _ = cluster.append(7, &["k0x", &format!("{other}x")]),
+                    5 => _ = cluster.append(7, &["k0x"]),
+                    6 if rng.u8(..3) == 0 => rules.pop().into_iter().for_each(|rule| cluster.lift(rule)),
+                    _ => _ = add(cluster, 7, &[("k0", 1000)]),
+                }
+                cluster.run_for(ms(50));
+            }
+        };
+        work(&mut cluster, rng);
+        let mut down = None;
+        for _ in 0..5 {
+            let next = rng.choice(Vec::from_iter((1..=3).filter(|&it| Some(it) != down))).unwrap();
+            cluster.kill(next);
+            down.replace(next).into_iter().for_each(|last| cluster.start(last));
+            work(&mut cluster, rng);
+            if rng.bool() {
+                cluster.start(down.take().unwrap());
+                work(&mut cluster, rng);
+            }
+        }
+        down.into_iter().for_each(|last| cluster.start(last));
+        cluster.lift_all();
+        cluster.run_for(FORGETTING * 4);
+        super::gaps::reach_a_cut(&mut cluster);
+        failed.extend((!cluster.archive_gaps().is_empty()).then(|| (seed, cluster.archive_gaps())));
+    }
+    assert_eq!(failed, [], "{} of {seeds}", failed.len());
+}

@@ -1,0 +1,32 @@
+//! A leaver's log reaches the start of its learner's, however soon the move ends after an attempt that was stuck.
+
+use super::*;
+
+/// `C1-generation-begins-at-zero`. The learner stops waiting for the logs, and the attempt ends just as it gets its vote.
+/// The archive is away until the two replicas that stay have lost their logs.
+#[test]
+fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move() {
+    for phase in 0..5 {
+        let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
+        // The last steps then fit between two fences.
+        plan.timing.grace = ms(4);
+        let mut cluster = backed_up(plan);
+        cluster.take_archive_away(OUTAGE);
+        let parts = cluster.hold_messages(is_a_part);
+        cluster.append(7, &["k0", "k1"]);
+        cluster.run_for(FORGETTING);
+        cluster.commit(7, &["k0x"]);
+        cluster.run_for(FORGETTING + ms(50 * phase));
+        cluster.begin_move(OPERATOR, 1, 1, 7);
+        cluster.run_until(|cluster| cluster.map().moving().any(|range| !range.closing.is_empty()));
+        cluster.lift(parts);
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        for machine in [2, 3] {
+            cluster.run_for(FORGETTING);
+            cluster.wipe(machine);
+            cluster.start(machine);
+            cluster.run_for(FORGETTING * 3);
+        }
+        finish_without_a_gap(cluster);
+    }
+}

@@ -45,8 +45,8 @@ CHECKS = [
     Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
 ]
 FAULTS = [
-    Stage("open-bugs", 12, f"{STORIES} -k 'not test_fixed_bug and not test_bug_stays_fixed' --jobs 12"),
-    Stage("fixed-bugs", 32, f"{STORIES} -k 'test_bug_stays_fixed or test_nine_stories' --jobs 12"),
+    Stage("stories", 18, f"{STORIES} -m gate -k 'not test_fixed_bug'"),
+    Stage("mutants", 8, "target/release/tessera-mutants --quick --seeds 0"),
     Stage("harness-scenarios", 6, "target/release/tessera-harness scenario"),
     Stage("harness", 6, "target/release/tessera-harness run --time 2m"),
     Stage("conformance", 6, ".ci/conformance"),

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from needs import cores_of
 from stage import HERE, Result, Stage, Story, missing_privilege
 
 TARGET = HERE.parents[1] / "target"
@@ -12,7 +13,7 @@ TARGET = HERE.parents[1] / "target"
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--tessera", type=Path, default=TARGET / "release/tessera", help="the build to try")
     parser.addoption(
-        "--jobs", type=int, help="stories at a time (default: one for eight cores); each can take 6 GB"
+        "--jobs", type=int, help="stories at a time (default: as many as have cores); a few can take 6 GB"
     )
     parser.addoption("--seconds", type=float, default=float("inf"), help="the time for all stories together")
     parser.addoption(
@@ -31,5 +32,6 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[Story, Future[Resul
     stage = Stage(option.tessera.resolve(), option.logs, option.jobs, option.seconds)
     calls = [getattr(item, "callspec", None) for item in request.session.items]
     stories = [call.params["story"] for call in calls if call and "story" in call.params]
-    yield {story: stage.schedule(story) for story in dict.fromkeys(stories)}
+    widest_first = sorted(dict.fromkeys(stories), key=lambda story: -cores_of(story.script))
+    yield {story: stage.schedule(story) for story in widest_first}
     stage.close()

@@ -1,4 +1,4 @@
-"""Plays stories several at a time, each in namespaces of its own, so that none meets or outlives another."""
+"""Plays stories side by side, each on cores and in namespaces of its own, so that none meets, slows or outlives another."""
 
 import os
 import queue
@@ -7,16 +7,18 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
 
+from needs import cores_of
+
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 LIBRARY = HERE / "lib"
-CORES_EACH = 8
 SECONDS_EACH = 600
 # How long a script has to thaw and unmount its disks, once it is told to end.
 SECONDS_TO_CLEAN_UP = 10
@@ -88,15 +90,15 @@ def tools(tessera: Path) -> dict[str, str]:
 class Stage:
     def __init__(self, tessera: Path, logs: Path, jobs: int | None, seconds_in_all: float) -> None:
         cores = sorted(os.sched_getaffinity(0))
-        jobs = jobs or max(1, len(cores) // CORES_EACH)
-        self._free_cores: queue.Queue[set[int]] = queue.Queue()
-        for job in range(jobs):
-            first = job * len(cores) // jobs
-            self._free_cores.put({cores[(first + step) % len(cores)] for step in range(CORES_EACH)})
+        self._machine = len(cores)
+        self._free_cores: queue.Queue[int] = queue.Queue()
+        for core in cores:
+            self._free_cores.put(core)
+        self._turn = threading.Lock()
         self._tools = tools(tessera)
         self._logs = logs
         self._deadline = time.monotonic() + seconds_in_all
-        self._pool = ThreadPoolExecutor(jobs)
+        self._pool = ThreadPoolExecutor(jobs or len(cores))
         logs.mkdir(parents=True, exist_ok=True)
 
     def schedule(self, story: Story) -> Future[Result]:
@@ -106,13 +108,15 @@ class Stage:
         self._pool.shutdown(cancel_futures=True)
 
     def _play_on_free_cores(self, story: Story) -> Result:
-        cores = self._free_cores.get()
+        with self._turn:
+            cores = {self._free_cores.get() for _ in range(min(cores_of(story.script), self._machine))}
         try:
             return self._play(story, cores)
         except OSError as error:
             return Result(Verdict.NOT_STAGED, 0, str(error))
         finally:
-            self._free_cores.put(cores)
+            for core in cores:
+                self._free_cores.put(core)
 
     def _play(self, story: Story, cores: set[int]) -> Result:
         began = time.monotonic()

@@ -25,7 +25,7 @@ use crate::scratch::{Catch, Scratch};
 struct Options {
     /// Only the mutants whose names start with one of these.
     names: Vec<String>,
-    /// How many seeds to try on a mutant that no other test catches.
+    /// How many seeds to try on a mutant that no other test catches. With 0, those that name no test are left out.
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
     /// How many seeds to try on the rest.
@@ -76,7 +76,9 @@ fn main() -> Result<()> {
     let scratch = Scratch::build(&root(), &mutants)?;
     let is_chosen =
         |name: &str| options.names.is_empty() || options.names.iter().any(|start| name.starts_with(start));
-    let chosen = Vec::from_iter(mutants.iter().filter(|mutant| is_chosen(&mutant.name)));
+    let can_be_caught = |mutant: &&Mutant| options.seeds > 0 || !mutant.tests.is_empty();
+    let chosen =
+        Vec::from_iter(mutants.iter().filter(can_be_caught).filter(|mutant| is_chosen(&mutant.name)));
     let named = Vec::from_iter(chosen.iter().flat_map(|mutant| mutant.tests.clone()));
     let failing = scratch.failing_tests("", options.quick.then_some(&named))?;
     ensure!(failing.is_empty(), "these tests fail with nothing broken, so mend them first: {failing:?}");

@@ -2,11 +2,12 @@
 
 import asyncio
 import threading
+from unittest.mock import patch
 
 import pytest
 from grpc import StatusCode
 
-from cluster import PATIENCE, Cluster
+from cluster import PATIENCE, Cluster, eventually
 from tessera import (
     AsyncClient,
     AsyncReads,
@@ -19,6 +20,7 @@ from tessera import (
     Unknown,
     Verdict,
 )
+from tessera._connection import Connection
 from test_resends import WRITE, Scripted
 from test_resends import nodes as nodes
 
@@ -80,6 +82,26 @@ def test_each_of_many_calls_at_once_gets_its_own_answer(three: Cluster) -> None:
             ]
             entries = await asyncio.gather(*map(client.get, keys))
             assert [it and int(it.value) for it in entries] == [*range(500), None, *range(501, 1000)]
+
+    asyncio.run(main())
+
+
+def test_busy_tasks_share_streams_whose_threads_end_with_the_load(three: Cluster) -> None:
+    async def pay_and_look(client: AsyncClient, key: str) -> None:
+        for sum in range(1, 51):
+            assert await client.transact(Transaction().add(key, 1))
+            assert (entry := await client.get(key)) and int(entry.value) == sum
+
+    def threads() -> set[threading.Thread]:
+        return set(threading.enumerate())
+
+    async def main() -> None:
+        async with await AsyncClient.connect(three.addresses, timeout=PATIENCE, slow=60) as client:
+            before = threads()
+            with patch.object(Connection, "call", autospec=True, side_effect=Connection.call) as alone:
+                await asyncio.gather(*(pay_and_look(client, f"acct/{task}") for task in range(32)))
+            assert alone.call_count < 3200 / 10
+            eventually(lambda: threads() <= before)
 
     asyncio.run(main())
 

@@ -48,7 +48,7 @@ class Scripted:
         self.ended = Event()
         store: Handlers = {
             "Transact": grpc.unary_unary_rpc_method_handler(self.transact),
-            "TransactStream": grpc.unary_stream_rpc_method_handler(self.stream),
+            "TransactStream": grpc.stream_stream_rpc_method_handler(self.stream),
         }
         admin: Handlers = {"Routing": grpc.unary_unary_rpc_method_handler(self.routing)}
         services = {"tessera.v1.Store": store, "tessera.v1.Admin": admin}
@@ -66,19 +66,22 @@ class Scripted:
         self.writes.append(body)
         return self.script.pop(0) if len(self.script) > 1 else self.script[0]
 
-    def stream(self, batch: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+    def stream(self, batches: Iterator[bytes], context: grpc.ServicerContext) -> Iterator[bytes]:
         self.batches += 1
         if self.stream_refusal:
             context.set_trailing_metadata((("tessera-refused", "1"),))
             context.abort(self.stream_refusal, self.stream_refusal.name)
-        requests, answers = tessera_pb2.RequestBatch.FromString(batch).requests, tessera_pb2.ResponseBatch()
-        for it in requests:
-            if (code := self.next_code(it.request.SerializeToString())) is StatusCode.OK:
-                answers.responses.add(tag=it.tag).response.outcome.verdict = tessera_pb2.VERDICT_COMMITTED
-            elif code:
-                answers.responses.add(tag=it.tag).failure.code = code.value[0]
-        yield answers.SerializeToString()
-        if len(answers.responses) < len(requests):
+        unanswered = 0
+        for batch in map(tessera_pb2.RequestBatch.FromString, batches):
+            answers = tessera_pb2.ResponseBatch()
+            for it in batch.requests:
+                if (code := self.next_code(it.request.SerializeToString())) is StatusCode.OK:
+                    answers.responses.add(tag=it.tag).response.outcome.verdict = tessera_pb2.VERDICT_COMMITTED
+                elif code:
+                    answers.responses.add(tag=it.tag).failure.code = code.value[0]
+            yield answers.SerializeToString()
+            unanswered += len(batch.requests) - len(answers.responses)
+        if unanswered:
             self.ended.wait()
 
     def transact(self, body: bytes, context: grpc.ServicerContext) -> bytes:

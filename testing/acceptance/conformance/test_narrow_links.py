@@ -38,6 +38,23 @@ def test_python_waits_for_an_answer_that_outlasts_its_pings(
     assert sum(proxy.answer_bytes for proxy in nodes.proxies.values()) < 2_100_000
 
 
+def test_pythons_tasks_read_large_values_at_once_in_one_copy(tmp_path: Path, stack: ExitStack) -> None:
+    nodes = Nodes(tmp_path, stack)
+
+    async def read() -> None:
+        async with await AsyncClient.connect(nodes.advertised("n1"), timeout=PATIENCE, slow=1) as client:
+            await client.put("large", bytes(200_000))
+            await client.put("small", "1")
+            for key in ["small"] * 20 + ["large"]:
+                await client.get(key)
+            for proxy in nodes.proxies.values():
+                proxy.answer_rate, proxy.answer_bytes = 200_000, 0
+            assert all(await asyncio.gather(*(client.get("large") for _ in range(6))))
+
+    asyncio.run(read())
+    assert sum(proxy.answer_bytes for proxy in nodes.proxies.values()) < 1_300_000
+
+
 @pytest.mark.parametrize("name", NAMES)
 def test_a_large_value_is_read_and_written_in_one_copy(tmp_path: Path, stack: ExitStack, name: str) -> None:
     nodes = Nodes(tmp_path, stack)

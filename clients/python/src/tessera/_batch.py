@@ -1,7 +1,7 @@
-"""Transactions that an event loop sends to one node in one of its rounds, as one call of gRPC.
+"""The transactions that an event loop's tasks have for one node, sent many to a message on one stream.
 
-A call costs gRPC and the node many times what a small transaction does. A batch is a stream with one message, so nothing outlasts
-its answers. Those take a thread to read. A node therefore gets only a few batches at a time, and further transactions go alone.
+A call costs gRPC and the node many times what a small transaction does, but a stream takes threads. So one is opened only once
+several transactions are open at the node, and it ends as soon as they stop coming.
 """
 
 from __future__ import annotations
@@ -10,24 +10,31 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
-from threading import Semaphore, Thread
+from itertools import count
+from threading import Condition, Semaphore, Thread
 
 import grpc
 from google.protobuf.message import DecodeError
 
 from ._wire import tessera_pb2 as pb
 
-# So many transactions of a round go at once and alone, since a batch of one or two gains nothing.
+# So many transactions may be open at a node, each as a call of its own, before the next opens a stream.
 ALONE = 2
-BATCHES_MAX = 8
+# A stream outlasts its last message until all is answered. Beyond so many, transactions go alone.
+STREAMS_MAX = 8
+# A stream takes no more after such a pause, or at this age. So it has a deadline, and none is stuck for long.
+LINGER = 0.05
+AGE_MAX = 1.0
 # Their product stays under the limit on a message.
 REQUESTS_MAX = 128
 BODY_BYTES_MAX = 16 << 10
 TIMEOUT_MS_MAX = (1 << 32) - 1
 CODES = {code.value[0]: code for code in grpc.StatusCode}
 
-Stream = Callable[[bytes, float], Iterator[bytes]]
+Exchange = Callable[[grpc.Channel, Iterator[bytes], float], Iterator[bytes]]
+"""Sends messages, and yields the answers that come within a timeout."""
 
 
 class Failure(Exception):
@@ -37,32 +44,68 @@ class Failure(Exception):
         self.code, self.message = code, message
 
 
-class Batch:
-    """Only its loop's thread uses it."""
+class Stream:
+    """The loop's thread adds and answers, a thread of gRPC's sends, and one of its own reads."""
 
-    def __init__(self) -> None:
-        self._requests: list[tuple[bytes, float, asyncio.Future[bytes]]] = []
+    def __init__(self, loop: asyncio.AbstractEventLoop, channel: grpc.Channel, deadline: float) -> None:
+        self.unanswered: dict[int, asyncio.Future[bytes]] = {}
+        self._loop, self._channel, self._tags = loop, channel, count()
+        self._open_until, self._deadline = time.monotonic() + AGE_MAX, deadline + AGE_MAX
+        self._changed = Condition()
+        self._unsent: deque[tuple[int, bytes, float, asyncio.Future[bytes]]] = deque()
+        self._is_closed = False
 
-    def __len__(self) -> int:
-        return len(self._requests)
+    def add(self, channel: grpc.Channel, body: bytes, deadline: float) -> asyncio.Future[bytes] | None:
+        """`None` if it takes another stream."""
+        if channel is not self._channel or deadline > self._deadline or time.monotonic() > self._open_until:
+            return None
+        with self._changed:
+            if self._is_closed:
+                return None
+            answer = self.unanswered[tag := next(self._tags)] = self._loop.create_future()
+            self._unsent.append((tag, body, deadline, answer))
+            self._changed.notify()
+        return answer
 
-    def add(self, body: bytes, deadline: float, answer: asyncio.Future[bytes]) -> None:
-        self._requests.append((body, deadline, answer))
+    def run(self, exchange: Exchange) -> None:
+        ending = Failure(grpc.StatusCode.UNKNOWN, "the stream ended without an answer")
+        try:
+            for answers in exchange(self._channel, self._messages(), self._deadline - time.monotonic()):
+                self._loop.call_soon_threadsafe(self._answer, pb.ResponseBatch.FromString(answers))
+        except Failure as error:
+            ending = error
+        except (ValueError, RuntimeError, DecodeError) as error:
+            # The client or the loop has been closed, or gRPC got no thread.
+            ending = Failure(grpc.StatusCode.UNKNOWN, str(error))
+        self.end(ending)
 
-    def encode(self) -> tuple[bytes, float]:
-        """Its message, and for how long any of its callers will wait."""
-        message, now = pb.RequestBatch(), time.monotonic()
-        for tag, (body, deadline, answer) in enumerate(self._requests):
-            if not answer.cancelled():
-                timeout_ms = math.ceil(min(TIMEOUT_MS_MAX, max(1, 1000 * (deadline - now))))
-                message.requests.add(
-                    tag=tag, timeout_ms=timeout_ms, request=pb.TransactRequest.FromString(body)
-                )
-        return message.SerializeToString(), max(deadline for _, deadline, _ in self._requests) - now
+    def end(self, why: Failure) -> None:
+        with self._changed:
+            self._is_closed = True
+            self._unsent.clear()
+            self._changed.notify()
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._fail_the_rest, why)
 
-    def answer(self, message: pb.ResponseBatch) -> None:
+    def _messages(self) -> Iterator[bytes]:
+        """Each has what gathered while the last was sent, or while the loop kept the interpreter."""
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._unsent or self._is_closed, LINGER)
+                if not self._unsent:
+                    self._is_closed = True
+                    return
+                requests = [self._unsent.popleft() for _ in range(min(REQUESTS_MAX, len(self._unsent)))]
+            message, now = pb.RequestBatch(), time.monotonic()
+            for tag, body, deadline, answer in requests:
+                if not answer.cancelled():
+                    timeout_ms = math.ceil(min(TIMEOUT_MS_MAX, max(1, 1000 * (deadline - now))))
+                    message.requests.add(tag=tag, timeout_ms=timeout_ms).request.MergeFromString(body)
+            yield message.SerializeToString()
+
+    def _answer(self, message: pb.ResponseBatch) -> None:
         for it in message.responses:
-            if it.tag >= len(self) or (answer := self._requests[it.tag][2]).done():
+            if (answer := self.unanswered.pop(it.tag, None)) is None or answer.done():
                 continue
             if it.HasField("response"):
                 answer.set_result(it.response.SerializeToString())
@@ -71,8 +114,8 @@ class Batch:
                     Failure(CODES.get(it.failure.code, grpc.StatusCode.UNKNOWN), it.failure.message)
                 )
 
-    def fail_the_rest(self, error: Failure) -> None:
-        for _, _, answer in self._requests:
+    def _fail_the_rest(self, error: Failure) -> None:
+        for answer in self.unanswered.values():
             if not answer.done():
                 answer.set_exception(error)
 
@@ -81,54 +124,44 @@ class Batcher:
     """That of one node."""
 
     def __init__(self) -> None:
-        self._places = Semaphore(BATCHES_MAX)
-        self._rounds: dict[asyncio.AbstractEventLoop, int | Batch] = {}
-        """How many transactions of each loop's round have gone alone, or the batch that takes them."""
+        self.alone: set[object] = set()
+        """The open transactions of tasks that it has not taken."""
+        self._places = Semaphore(STREAMS_MAX)
+        self._latest: dict[asyncio.AbstractEventLoop, Stream] = {}
 
     def send(
-        self, loop: asyncio.AbstractEventLoop, stream: Stream, body: bytes, deadline: float
+        self,
+        loop: asyncio.AbstractEventLoop,
+        channel: grpc.Channel,
+        exchange: Exchange,
+        body: bytes,
+        deadline: float,
     ) -> asyncio.Future[bytes] | None:
         """`None` if the transaction is to go alone."""
         if len(body) > BODY_BYTES_MAX:
             return None
-        if loop not in self._rounds:
-            loop.call_soon(self._rounds.pop, loop)
-        batch = self._rounds.setdefault(loop, 0)
-        if isinstance(batch, int) and batch < ALONE:
-            self._rounds[loop] = batch + 1
+        latest = self._latest.get(loop)
+        if latest and (answer := latest.add(channel, body, deadline)):
+            return answer
+        is_busy = len(self.alone) + (len(latest.unanswered) if latest else 0) >= ALONE
+        if not (is_busy and self._places.acquire(blocking=False)):
             return None
-        if isinstance(batch, int) or len(batch) == REQUESTS_MAX:
-            if not self._places.acquire(blocking=False):
-                return None
-            batch = self._rounds[loop] = Batch()
-            # This comes after the round's end, which was scheduled earlier.
-            loop.call_soon(self._start, loop, stream, batch)
-        answer: asyncio.Future[bytes] = loop.create_future()
-        batch.add(body, deadline, answer)
-        return answer
+        stream = self._latest[loop] = Stream(loop, channel, deadline)
+        answer = stream.add(channel, body, deadline)
 
-    def _start(self, loop: asyncio.AbstractEventLoop, stream: Stream, batch: Batch) -> None:
-        try:
-            Thread(
-                target=self._run, args=(loop, stream, batch, *batch.encode()), name="tessera", daemon=True
-            ).start()
-        except RuntimeError as error:
+        def leave() -> None:
             self._places.release()
-            # Nothing has left, so the calls may try again as after an overload.
-            batch.fail_the_rest(Failure(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error)))
+            if self._latest.get(loop) is stream:
+                self._latest.pop(loop, None)
 
-    def _run(
-        self, loop: asyncio.AbstractEventLoop, stream: Stream, batch: Batch, message: bytes, timeout: float
-    ) -> None:
-        ending = Failure(grpc.StatusCode.UNKNOWN, "the stream ended without an answer")
+        def run() -> None:
+            stream.run(exchange)
+            leave()
+
         try:
-            for answers in stream(message, timeout):
-                loop.call_soon_threadsafe(batch.answer, pb.ResponseBatch.FromString(answers))
-        except Failure as error:
-            ending = error
-        except (ValueError, RuntimeError, DecodeError) as error:
-            # The client or the loop has been closed, or gRPC got no thread.
-            ending = Failure(grpc.StatusCode.UNKNOWN, str(error))
-        self._places.release()
-        with contextlib.suppress(RuntimeError):
-            loop.call_soon_threadsafe(batch.fail_the_rest, ending)
+            Thread(target=run, name="tessera", daemon=True).start()
+        except RuntimeError as error:
+            # Nothing has left, so the call may try again as after an overload.
+            stream.end(Failure(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error)))
+            leave()
+        return answer

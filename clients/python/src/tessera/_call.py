@@ -18,6 +18,7 @@ from __future__ import annotations
 import time
 from _thread import get_ident
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from queue import SimpleQueue
 from threading import main_thread
 
@@ -160,7 +161,9 @@ class Call:
             return hedge
         self._free = False
         self._unexplained += 1
-        sending = best.send(self._request, deadline - now, lambda _: ended.put(best), loop=ended.loop)
+        # The answer that is late may be a large one, so the next is watched.
+        request = replace(self._request, is_lookup=False) if self._open else self._request
+        sending = best.send(request, deadline - now, lambda _: ended.put(best), loop=ended.loop)
         self._open[best] = sending, now
         self._hedge_at = now + hedge * (1 << min(len(self._open) - 1, 4))
         return hedge / 3

@@ -54,6 +54,8 @@ class Request:
     """Its answer may take seconds on a slow link."""
     is_own: bool = False
     """It is the client's own, and no caller waits for it."""
+    is_lookup: bool = False
+    """It has gets and no scan, so its answer is likely to be about as large as those of earlier lookups."""
 
 
 class Connection:

@@ -10,7 +10,6 @@ from __future__ import annotations
 import asyncio
 import time
 from collections.abc import Callable, Iterator
-from functools import partial
 from threading import Lock
 from typing import TypeAlias
 
@@ -45,6 +44,9 @@ FRUITLESS_PROBES_MAX = 4
 PROBE_PAUSE = 0.05
 PROBE_TIMEOUT = 0.5
 RENEWAL_PAUSE = 1.0
+# A stream does not show that an answer is arriving. So lookups prefer it only after so many answers in a row of at most this size.
+SMALL_LOOKUPS_NEEDED = 16
+SMALL_ANSWER_BYTES = 4 << 10
 
 Sending: TypeAlias = "Answer | asyncio.Future[bytes]"
 
@@ -86,7 +88,7 @@ class Link:
         self._defeats = 0
         self._checked_at = 0.0
         self._cluster, self._connection = cluster, Connection(address, certs)
-        self._batcher = Batcher()
+        self._batcher, self._small_lookups = Batcher(), 0
         self._lock = Lock()
         self._prompt_probes = self._fruitless_probes = 0
         self._probe_due = 0.0
@@ -105,11 +107,18 @@ class Link:
             self.renew()
         deadline, channel = time.monotonic() + timeout, self._connection.channel
         sending: Sending | None = None
-        if loop and channel and request.method == TRANSACT and not self._connection.would_watch(request):
-            sending = self._batcher.send(loop, partial(self._stream, channel), request.body, deadline)
+        is_likely_small = request.is_lookup and self._small_lookups >= SMALL_LOOKUPS_NEEDED
+        may_share = is_likely_small or not self._connection.would_watch(request)
+        if loop and channel and request.method == TRANSACT and may_share:
+            sending = self._batcher.send(loop, channel, self._exchange, request.body, deadline)
         if sending is None:
             metadata = self._metadata() + ((("tessera-probe", "1"),) if skippable else ())
             sending = self._connection.call(request, deadline, metadata)
+            if loop:
+                self._batcher.alone.add(sending)
+                sending.add_done_callback(self._batcher.alone.discard)
+        if loop and request.is_lookup:
+            sending.add_done_callback(self._note_lookup)
         sending.add_done_callback(ended)
         return sending
 
@@ -183,12 +192,17 @@ class Link:
     def _metadata(self) -> Metadata:
         return (("tessera-cluster", cluster),) if (cluster := self._cluster()) else ()
 
-    def _stream(self, channel: grpc.Channel, batch: bytes, timeout: float) -> Iterator[bytes]:
-        call: grpc.UnaryStreamMultiCallable[bytes, bytes]
+    def _note_lookup(self, sending: Sending) -> None:
+        if failure_of(sending) is None:
+            is_small = len(sending.result()) <= SMALL_ANSWER_BYTES
+            self._small_lookups = self._small_lookups + 1 if is_small else 0
+
+    def _exchange(self, channel: grpc.Channel, batches: Iterator[bytes], timeout: float) -> Iterator[bytes]:
+        call: grpc.StreamStreamMultiCallable[bytes, bytes]
         try:
             with forks.held_back() as use:
-                call = channel.unary_stream(TRANSACT_STREAM)
-                answers = call(batch, timeout=timeout, metadata=self._metadata())
+                call = channel.stream_stream(TRANSACT_STREAM)
+                answers = call(batches, timeout=timeout, metadata=self._metadata())
                 # Its callers may all have gone to other nodes, and any that have not will send again.
                 forks.may_cancel(use, answers.cancel)
                 yield from answers

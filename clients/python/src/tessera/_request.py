@@ -17,8 +17,5 @@ def encode_request(transaction: Transaction) -> tuple[RequestId | None, bytes, R
     if len(body) > REQUEST_BYTES_MAX:
         problem = f"the request has {len(body)} bytes, over the limit of {REQUEST_BYTES_MAX}; split it"
         raise Rejected("INVALID_ARGUMENT", problem)
-    return (
-        id,
-        home,
-        Request(TRANSACT, body, any(it.WhichOneof("kind") in ("get", "scan") for it in request.operations)),
-    )
+    reads = {it.WhichOneof("kind") for it in transaction.operations} & {"get", "scan"}
+    return id, home, Request(TRANSACT, body, may_be_large=bool(reads), is_lookup=reads == {"get"})

@@ -22,6 +22,7 @@ use crate::format::attempt::{Share, ShortEffect};
 use crate::format::disk::{JournalWork, Met, StoreBatch, StoreEdit, Writes};
 use crate::format::fact::Entries;
 pub(crate) use crate::format::fact::{Durable, Fact};
+use crate::format::seal::MetRows;
 use crate::{Limits, Timing};
 
 /// The memory that one large batch may leave behind.
@@ -35,6 +36,8 @@ pub(crate) struct Journal {
     entries: Vec<u8>,
     entry_count: usize,
     open: Batch,
+    /// In a replay, what the writes of the next effect have met.
+    replayed_met: Option<MetRows>,
     /// How much the last batch wrote to the store, and so the next one probably will.
     writes_bytes: usize,
     ring: Ring,
@@ -80,6 +83,12 @@ struct Batch {
     held: Held,
     bytes: usize,
     started_at: Instant,
+}
+
+impl Batch {
+    fn first_writes_bytes(&self) -> Option<usize> {
+        self.edits.iter().find_map(StoreEdit::writes).map(Writes::weight)
+    }
 }
 
 impl Journal {
@@ -259,7 +268,8 @@ impl Journal {
     /// Where to add the writes that have met these rows, and that follow from a fact of the open batch.
     pub fn rewrites(&mut self, met: &[Met]) -> &mut Writes {
         if !matches!(self.open.edits.last(), Some(StoreEdit::Rewrite(..))) {
-            let room = (self.writes_bytes * 2).min(OPEN_CAPACITY_MAX);
+            let is_first = !self.open.edits.iter().any(|edit| edit.writes().is_some());
+            let room = if is_first { (self.writes_bytes * 2).min(OPEN_CAPACITY_MAX) } else { 0 };
             let all_met = Vec::with_capacity(room / WRITE_BYTES_MIN);
             self.open.edits.push(StoreEdit::Rewrite(Writes::with_capacity(room), all_met));
         }
@@ -270,8 +280,21 @@ impl Journal {
         writes
     }
 
-    /// Where to add the writes of an effect that is replayed.
+    /// Adds rows that nothing waits for, and their fact.
+    pub fn write_back(&mut self, now: Instant, rows: Writes) {
+        self.write_lazily(now, &Fact::WrittenBack(rows.clone()));
+        self.open.edits.push(StoreEdit::WriteBack(rows));
+    }
+
+    pub fn replay_met(&mut self, met: MetRows) {
+        self.replayed_met = Some(met);
+    }
+
+    /// Where to add the writes of an effect that is replayed. Before cluster version 10 they are blind.
     pub fn replayed_writes(&mut self) -> &mut Writes {
+        if let Some(met) = self.replayed_met.take() {
+            return self.rewrites(&met);
+        }
         if !matches!(self.open.edits.last(), Some(StoreEdit::Write(_))) {
             self.open.edits.push(StoreEdit::Write(Writes::default()));
         }
@@ -305,9 +328,7 @@ impl Journal {
         }
         self.urgent = false;
         self.appended = self.appended.next();
-        if let Some(writes) = self.open.edits.last().and_then(StoreEdit::writes) {
-            self.writes_bytes = writes.weight();
-        }
+        self.writes_bytes = self.open.first_writes_bytes().unwrap_or(self.writes_bytes);
         let next = Batch { held: self.open.held.successor(), ..Batch::default() };
         self.unsynced.push_back(Batch { started_at: now, ..std::mem::replace(&mut self.open, next) });
         let bytes: Arc<[u8]> = self.entries[..].into();

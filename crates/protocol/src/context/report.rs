@@ -104,6 +104,10 @@ pub enum Event {
     ChecksDiffer,
     /// A replica here has been found wrong, and takes a copy.
     Outvoted,
+    /// Some of a replica's rows do not add up to their seals.
+    ProofFailed,
+    /// They were equal to a fellow's all the same, or an operator has kept them.
+    SealedAnew,
     /// The lanes have run side by side.
     TurnForked,
     /// A replica has taken a message meanwhile.
@@ -244,6 +248,8 @@ pub struct RangeReport {
     pub has_orphans: bool,
     /// The latest attempts on which its range's replicas have differed.
     pub disputes: Vec<Dispute>,
+    /// The stretches of values and of listed outcomes for which it is convicted (W12).
+    pub broken: Vec<Span>,
     /// While they keep the range halted: what it has at their keys.
     pub disputed_rows: Vec<DisputedRow>,
     pub records: usize,

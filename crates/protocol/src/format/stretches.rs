@@ -27,6 +27,18 @@ impl<T: Copy + Ord> Stretches<T> {
         self.0.iter().any(|stretch| touches(stretch, span))
     }
 
+    /// Whether it takes in no other key than those that were noted.
+    pub fn has_only_keys(&self) -> bool {
+        self.0.iter().all(|(first, last, _)| first == last)
+    }
+
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.0.iter().map(|(first, last, _)| {
+            let end = if last.len() < KEY_BYTES_MAX { Span::only(last) } else { Span::of_prefix(last) }.end;
+            Span { start: first.clone(), end }
+        })
+    }
+
     pub fn at(&self, key: &[u8]) -> Option<T> {
         let key = cut(key);
         let (first, _, noted) = self.0.get(self.0.partition_point(|(_, last, _)| **last < *key))?;

@@ -9,6 +9,7 @@ use tessera_model::{Instant, Position};
 
 use super::{Fact, Held, Journal, OPEN_CAPACITY_MAX, Offset, Patience};
 use crate::Lanes;
+use crate::format::disk::StoreEdit;
 
 pub(super) struct Branch {
     /// The node's journal, as it was at the fork.
@@ -81,9 +82,9 @@ impl Journal {
         self.entry_count += std::mem::take(&mut branch.entry_count);
         self.grown_bytes += std::mem::take(&mut branch.grown_bytes);
         self.count(std::mem::take(&mut branch.open.bytes));
+        branch.writes_bytes = branch.open.first_writes_bytes().unwrap_or(branch.writes_bytes);
         for edit in branch.open.edits.drain(..) {
-            if let Some(writes) = edit.writes() {
-                branch.writes_bytes = writes.weight();
+            if let StoreEdit::Rewrite(..) | StoreEdit::WriteBack(_) = edit {
                 self.open.edits.push(edit);
             } else {
                 self.edit_at_tip(now, edit);

@@ -1,0 +1,240 @@
+//! Joining the rules of [`verify`](crate::verify) to a replica's other parts (W11, W12).
+
+use tessera_model::{Cell, NodeId, Span, Timestamp};
+
+use super::Replica;
+use crate::context::Context;
+use crate::context::journal::Fact;
+use crate::context::report::Event;
+use crate::format::attempt::ShareId;
+use crate::format::disk::ReadId;
+use crate::format::floor::Floors;
+use crate::format::message::{Opinion, ToRange};
+use crate::format::stretches::Stretches;
+use crate::verify::{Conviction, Proof, SecondOpinions};
+
+/// W11: the sums that must be proved before they leave.
+impl Replica {
+    fn marks_a_log(&self, context: &Context) -> bool {
+        context.map.version().has_seals() && context.map.archive().is_some() && !self.group.is_system()
+    }
+
+    /// Whether the holders tell each other which sums they could not compare. Any other copy is second-hand anyway (W5).
+    pub(super) fn minds_unchecked_sums(&self, context: &Context) -> bool {
+        self.marks_a_log(context) || context.map.version().has_seals() && self.group.range.movement.is_some()
+    }
+
+    /// How far the change log may be marked of the way to this time.
+    pub(super) fn limit_mark(&mut self, context: &Context, resolved: Timestamp) -> Timestamp {
+        if !self.marks_a_log(context) {
+            return resolved;
+        }
+        let Self { mark_gate, checker, records, executor, .. } = self;
+        let since = |time| checker.unchecked_sums(context, records, |_, at| at >= time);
+        mark_gate.limit(resolved, executor.last_edit(), since)
+    }
+
+    /// The replica is about to forget these floors.
+    pub(super) fn keep_unchecked_sums(&mut self, context: &mut Context, forgotten: &Floors) {
+        if self.note_unchecked_sums(context, |id| forgotten.covers(id)) {
+            self.save_unproved(context);
+        }
+    }
+
+    /// For the attempts whose records are about to go. Returns whether the change log waits for any.
+    pub(super) fn note_unchecked_sums(&mut self, context: &Context, goes: impl Fn(ShareId) -> bool) -> bool {
+        let Self { checker, records, catch_up, .. } = self;
+        if context.map.version().has_seals() && !catch_up.outgoing.is_empty() {
+            catch_up.outgoing.note_unchecked(&checker.unchecked_sums(context, records, |id, _| goes(id)));
+        }
+        let mut keys = Stretches::default();
+        if self.marks_a_log(context) {
+            let since = self.mark_gate.open_until();
+            keys = self.checker.unchecked_sums(context, &self.records, |id, at| at >= since && goes(id));
+            self.mark_gate.note_forgotten(&keys);
+        }
+        !keys.is_empty()
+    }
+
+    fn save_unproved(&self, context: &mut Context) {
+        let keys = self.mark_gate.unproved();
+        if !keys.is_empty() {
+            context.write(Fact::Unproved(self.group.id(), Box::new(keys)));
+        }
+    }
+
+    /// Call it after each checkpoint.
+    pub(super) fn repeat_seals(&self, context: &mut Context) {
+        self.save_unproved(context);
+        if self.conviction.stands() {
+            self.save_conviction(context);
+        }
+    }
+
+    pub(super) fn inherit_seals(&mut self, context: &Context, former: &mut Replica) {
+        former.note_unchecked_sums(context, |_| true);
+        self.mark_gate.inherit(&former.mark_gate, &self.group.range.span);
+        self.conviction.add(context.now(), self.own_part_of(former.conviction.broken()));
+    }
+}
+
+/// Proving.
+impl Replica {
+    fn proofs(&mut self) -> impl Iterator<Item = &mut Proof> {
+        self.mark_gate.proof().into_iter().chain(self.opinions.proofs())
+    }
+
+    /// Whether it needs the long way through its work, beyond the completions of its proofs.
+    pub(super) fn is_busy_with_seals(&self) -> bool {
+        self.conviction.stands() || self.mark_gate.awaits_the_store() || self.opinions.await_the_store()
+    }
+
+    pub(super) fn prove(&mut self, context: &mut Context) {
+        if !context.map.version().has_seals() {
+            return;
+        } else if self.conviction.stands() {
+            return self.ask_fellows(context);
+        }
+        let (range, keys) = (self.group.id(), self.disputes.are_open().then(|| self.disputed_spans()));
+        self.opinions.follow_disputes(keys, &self.group.range.span, self.executor.last_edit());
+        self.proofs().for_each(|proof| proof.advance(context, range));
+        for (asker, news) in self.opinions.take_news() {
+            context.send(asker, self.group.address(news));
+        }
+    }
+
+    fn disputed_spans(&self) -> Vec<Span> {
+        let outcome = self.disputes.request().map(|id| Cell::Outcome(id.clone()).listed());
+        let keys = self.disputes.keys().iter().chain(&outcome);
+        self.own_part_of(&Vec::from_iter(keys.map(|key| Span::only(key))))
+    }
+
+    fn own_part_of(&self, spans: &[Span]) -> Vec<Span> {
+        let keys = &self.group.range.span;
+        let parts = spans.iter().flat_map(|span| [span.intersect(keys), span.intersect(&keys.listing())]);
+        parts.filter(|part| !part.is_empty()).collect()
+    }
+
+    /// Returns whether the read was this replica's.
+    pub(super) fn on_proved(&mut self, id: ReadId, rest: &[Span]) -> bool {
+        self.catch_up.outgoing.on_proved(id, rest) || self.proofs().any(|proof| proof.on_proved(id, rest))
+    }
+
+    pub(super) fn on_want_proof(&mut self, context: &mut Context, from: NodeId, nonce: u64, spans: &[Span]) {
+        let (spans, last_edit) = (self.own_part_of(spans), self.executor.last_edit());
+        let opinion = if !self.is_current() || !self.group.newest().has_voter(context.me) {
+            Opinion::NotCurrent
+        } else if self.conviction.stands() {
+            Opinion::NotPassed
+        } else {
+            self.opinions.on_asked(from, nonce, || Proof::of(spans, last_edit))
+        };
+        context.send(from, self.group.address(ToRange::Proof(nonce, opinion)));
+    }
+
+    /// The rows have changed under them, or one of them has failed.
+    fn call_off_proofs(&mut self) {
+        self.mark_gate.call_off();
+        self.opinions = SecondOpinions::default();
+    }
+}
+
+/// W12.
+impl Replica {
+    /// The stretches of values and of listed outcomes that have failed a proof, as long as that convicts it.
+    pub fn broken(&self) -> &[Span] {
+        self.conviction.broken()
+    }
+
+    /// The same, with the homes of outcomes.
+    pub(super) fn broken_keys(&self) -> Vec<Span> {
+        let homes = |it: &Span| Span { start: it.start.home(), end: Span::only(&it.end.home()).end };
+        self.broken().iter().map(|it| if it.is_listing() { homes(it) } else { it.clone() }).collect()
+    }
+
+    /// Returns whether any of these stretches has keys of this replica.
+    pub(super) fn convict(&mut self, context: &mut Context, stretches: &[Span]) -> bool {
+        let broken = self.own_part_of(stretches);
+        if broken.is_empty() || !context.map.version().has_seals() {
+            return false;
+        }
+        if self.conviction.add(context.now(), broken) {
+            context.count(Event::ProofFailed);
+            self.save_conviction(context);
+            self.secondhand.marked_at = context.now();
+            self.vet_soon(context);
+        }
+        self.call_off_proofs();
+        self.catch_up.outgoing = Default::default();
+        true
+    }
+
+    pub(super) fn restore_conviction(&mut self, context: &Context, broken: Vec<Span>) {
+        self.conviction = Conviction::default();
+        self.conviction.add(context.now(), broken);
+    }
+
+    fn save_conviction(&self, context: &mut Context) {
+        context.write(Fact::Broken(self.group.id(), self.broken().to_vec()));
+    }
+
+    fn ask_fellows(&mut self, context: &mut Context) {
+        if !self.has_a_say() {
+            return;
+        }
+        let disputed = self.disputed_spans().into_iter();
+        if let Some(question) = self.conviction.ask(context, disputed) {
+            for node in self.group.others(context) {
+                context.send(node, self.group.address(question.clone()));
+            }
+        }
+        // A fellow that lacks what is forgotten here could give no copy, and would get no block from an outvoted replica.
+        let has_all = |node: &&NodeId| {
+            self.floors.report_of(**node).is_some_and(|it| it.reached.includes(self.floors.gone()))
+        };
+        let (me, sound) = (context.me, self.conviction.sound_fellows().iter().filter(has_all));
+        if let Some(lost) = sound.copied().find_map(|fellow| self.disputes.conceded(me, fellow)) {
+            let now = context.now();
+            self.change_disputes(context, |disputes| disputes.merge(&lost, now));
+        }
+    }
+
+    /// Two witnesses have had the same rows on this page.
+    pub(super) fn on_equal_page(&mut self, context: &mut Context, page: &Span) {
+        if self.conviction.on_equal(page) {
+            self.drop_log_of_hidden_sums(context);
+            self.seal_anew(context);
+        }
+    }
+
+    /// A blind write may have put a wrong row right after its sums were logged. The fellow's log has the right ones.
+    fn drop_log_of_hidden_sums(&mut self, context: &mut Context) {
+        self.note_unchecked_sums(context, |_| true);
+        let unproved = self.mark_gate.unproved();
+        if self.broken().iter().any(|span| unproved.touch(span))
+            && !self.conviction.sound_fellows().is_empty()
+        {
+            context.journal.void_log(self.group.range.span.clone());
+            self.resolution = None;
+        }
+    }
+
+    /// Its rows count as right, whatever their seals say.
+    pub(super) fn seal_anew(&mut self, context: &mut Context) {
+        let acquitted = std::mem::take(&mut self.conviction);
+        if acquitted.stands() {
+            context.count(Event::SealedAnew);
+            self.save_conviction(context);
+            self.executor.reseal(context, acquitted.broken());
+        }
+    }
+
+    /// Call it in the batch that replaces the rows of these keys.
+    pub(super) fn on_rows_replaced(&mut self, context: &mut Context, keys: &Span) {
+        self.call_off_proofs();
+        if self.conviction.stands() {
+            self.conviction.on_replaced(keys);
+            self.save_conviction(context);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! W11: the change log is marked beyond a sum that no fellow has compared only once that sum's stretch has added up.
+//!
+//! The log has each tally's sum, and W1 compares none while tallies pass one another.
+
+use tessera_model::{Position, Span, Timestamp};
+
+use super::Proof;
+use crate::format::stretches::Stretches;
+
+#[derive(Default)]
+pub(crate) struct MarkGate {
+    /// The sums of all earlier writes are compared or proved.
+    open_until: Timestamp,
+    /// The keys of unchecked sums whose attempts are forgotten, and that no proof has been begun for.
+    forgotten: Stretches<()>,
+    pending: Option<Pending>,
+}
+
+struct Pending {
+    until: Timestamp,
+    keys: Stretches<()>,
+    proof: Proof,
+}
+
+impl MarkGate {
+    pub fn restored(unproved: Stretches<()>) -> Self {
+        Self { forgotten: unproved, ..Self::default() }
+    }
+
+    pub fn open_until(&self) -> Timestamp {
+        self.open_until
+    }
+
+    /// Returns how far a mark may go of the way to `resolved`, and has the rest proved. `remembered` gives the keys of the
+    /// unchecked sums that the replica still has records of, from a time on.
+    pub fn limit(
+        &mut self,
+        resolved: Timestamp,
+        last_edit: Position,
+        remembered: impl FnOnce(Timestamp) -> Stretches<()>,
+    ) -> Timestamp {
+        self.take_passed();
+        if self.pending.is_none() && resolved > self.open_until {
+            let mut keys = remembered(self.open_until);
+            keys.join(&std::mem::take(&mut self.forgotten));
+            self.pending = Some(Pending { until: resolved, proof: Proof::of(keys.spans(), last_edit), keys });
+            self.take_passed();
+        }
+        resolved.min(self.open_until)
+    }
+
+    fn take_passed(&mut self) {
+        if let Some(passed) = self.pending.take_if(|it| it.proof.has_passed()) {
+            self.open_until = passed.until;
+        }
+    }
+
+    /// A copy has brought the writes before this time, so the log has none of their sums.
+    pub fn pass_over(&mut self, resolved: Timestamp) {
+        self.open_until = self.open_until.max(resolved);
+    }
+
+    pub fn note_forgotten(&mut self, keys: &Stretches<()>) {
+        self.forgotten.join(keys);
+    }
+
+    /// What a restart or a successor must still prove, beside the attempts that it remembers.
+    pub fn unproved(&self) -> Stretches<()> {
+        let mut keys = self.forgotten.clone();
+        self.pending.iter().for_each(|pending| keys.join(&pending.keys));
+        keys
+    }
+
+    pub fn inherit(&mut self, former: &Self, span: &Span) {
+        self.forgotten.join(&former.unproved());
+        self.forgotten.confine(span);
+    }
+
+    /// Its proof has failed, or was of other rows. The next mark begins another.
+    pub fn call_off(&mut self) {
+        (self.forgotten, self.pending) = (self.unproved(), None);
+    }
+
+    pub fn is_proving(&self) -> bool {
+        self.pending.as_ref().is_some_and(|pending| !pending.proof.has_passed())
+    }
+
+    pub fn awaits_the_store(&self) -> bool {
+        self.pending.as_ref().is_some_and(|pending| pending.proof.awaits_the_store())
+    }
+
+    pub fn proof(&mut self) -> Option<&mut Proof> {
+        self.pending.as_mut().map(|pending| &mut pending.proof)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(key: &str) -> Stretches<()> {
+        let mut keys = Stretches::default();
+        keys.add(key.as_bytes(), ());
+        keys
+    }
+
+    #[test]
+    fn only_unchecked_sums_hold_a_mark_back_and_none_is_lost_with_its_proof() {
+        let (mut gate, edit) = (MarkGate::default(), Position(1));
+        assert_eq!(gate.limit(Timestamp(5), edit, |_| Stretches::default()), Timestamp(5));
+        gate.note_forgotten(&key("a"));
+        assert_eq!(gate.limit(Timestamp(7), edit, |_| key("b")), Timestamp(5));
+        gate.call_off();
+        assert_eq!(gate.limit(Timestamp(9), edit, |_| Stretches::default()), Timestamp(5));
+        assert_eq!(Vec::from_iter(gate.unproved().spans()), [Span::only(b"a"), Span::only(b"b")]);
+    }
+}

@@ -1,0 +1,46 @@
+//! One proof of some spans, which the store does a part at a time.
+
+use tessera_model::{Position, RangeId, Span, Spans};
+
+use crate::context::Context;
+use crate::format::disk::{ReadId, ReadWork};
+
+/// To drop it is to call it off. One that fails never ends, since its replica is then convicted, and drops it.
+pub(crate) struct Proof {
+    rest: Vec<Span>,
+    /// The store must have this batch first.
+    after: Position,
+    read: Option<ReadId>,
+}
+
+impl Proof {
+    /// If it passes, each write up to that batch has met the row that was last written in these spans.
+    pub fn of(spans: impl IntoIterator<Item = Span>, after: Position) -> Self {
+        Self { rest: Spans::from_iter(spans).iter().cloned().collect(), after, read: None }
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// Its replica must work again, though no completion of its own is on its way.
+    pub fn awaits_the_store(&self) -> bool {
+        !self.has_passed() && self.read.is_none()
+    }
+
+    pub fn advance(&mut self, context: &mut Context, range: RangeId) {
+        if !self.awaits_the_store() {
+            return;
+        } else if self.after > context.journal.stored() {
+            context.journal.hurry();
+            return context.agenda.await_store(range);
+        }
+        let (id, spans) = (*self.read.insert(ReadId(context.random.u64(..))), self.rest.clone());
+        context.on_node(move |context| context.output.reads.push(ReadWork::Prove { id, spans }));
+    }
+
+    /// All but the `rest` has added up. Returns whether the read was this proof's.
+    pub fn on_proved(&mut self, id: ReadId, rest: &[Span]) -> bool {
+        self.read.take_if(|ours| *ours == id).map(|_| self.rest = rest.to_vec()).is_some()
+    }
+}

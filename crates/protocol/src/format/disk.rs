@@ -75,7 +75,8 @@ pub enum StoreEdit {
     /// A verdict rests on these rows, and has left them as they were. Store them as they were met, and change no seal. A proof
     /// then finds one that only a load had wrong. They are not for the change log.
     WriteBack(Writes),
-    /// Take the rows of every stretch that overlaps these values, or this [listing](Span::listing), as right. A replay repeats none.
+    /// Take these values, or the outcomes of this [listing](Span::listing), as right. What is left of a broken stretch stays broken.
+    /// A replay repeats none.
     Reseal(Span),
     /// Delete every cell of the span, and give the space back.
     Clear(Span),

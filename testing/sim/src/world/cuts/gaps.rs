@@ -62,7 +62,7 @@ impl World {
                     logs.scarce.insert(span.keys());
                 }
                 spans.push((*archive, span));
-            } else if let StoreEdit::Install(_, span) = edit {
+            } else if let StoreEdit::Install(_, span) | StoreEdit::Void(span) = edit {
                 let ours = logs.marked.iter_mut().filter(|((machine, _), _)| *machine == id);
                 ours.for_each(|(_, marked)| marked.remove(span.keys()));
             }

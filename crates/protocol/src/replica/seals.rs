@@ -93,7 +93,11 @@ impl Replica {
         if !context.map.version().has_seals() {
             return;
         } else if self.conviction.stands() {
-            return self.ask_fellows(context);
+            if self.has_a_say() {
+                self.ask_fellows(context);
+                self.settle_conviction(context);
+            }
+            return;
         }
         let (range, keys) = (self.group.id(), self.disputes.are_open().then(|| self.disputed_spans()));
         self.opinions.follow_disputes(keys, &self.group.range.span, self.executor.last_edit());
@@ -125,7 +129,7 @@ impl Replica {
         let opinion = if !self.is_current() || !self.group.newest().has_voter(context.me) {
             Opinion::NotCurrent
         } else if self.conviction.stands() {
-            Opinion::NotPassed
+            Opinion::Failed
         } else {
             self.opinions.on_asked(from, nonce, || Proof::of(spans, last_edit))
         };
@@ -179,29 +183,24 @@ impl Replica {
     }
 
     fn ask_fellows(&mut self, context: &mut Context) {
-        if !self.has_a_say() {
-            return;
-        }
         let disputed = self.disputed_spans().into_iter();
         if let Some(question) = self.conviction.ask(context, disputed) {
             for node in self.group.others(context) {
                 context.send(node, self.group.address(question.clone()));
             }
         }
-        // A fellow that lacks what is forgotten here could give no copy, and would get no block from an outvoted replica.
-        let has_all = |node: &&NodeId| {
-            self.floors.report_of(**node).is_some_and(|it| it.reached.includes(self.floors.gone()))
-        };
-        let (me, sound) = (context.me, self.conviction.sound_fellows().iter().filter(has_all));
-        if let Some(lost) = sound.copied().find_map(|fellow| self.disputes.conceded(me, fellow)) {
-            let now = context.now();
-            self.change_disputes(context, |disputes| disputes.merge(&lost, now));
-        }
     }
 
-    /// Two witnesses have had the same rows on this page.
-    pub(super) fn on_equal_page(&mut self, context: &mut Context, page: &Span) {
-        if self.conviction.on_equal(page) {
+    fn settle_conviction(&mut self, context: &mut Context) {
+        // A fellow that lacks what is forgotten here could give no copy, and would get no block from an outvoted replica.
+        let has_all = |node: &NodeId| {
+            self.floors.report_of(*node).is_some_and(|it| it.reached.includes(self.floors.gone()))
+        };
+        let concede = |fellow| self.disputes.conceded(context.me, fellow);
+        let (lost, now) = (self.conviction.sound_fellows().filter(has_all).find_map(concede), context.now());
+        if let Some(lost) = lost {
+            self.change_disputes(context, |disputes| disputes.merge(&lost, now));
+        } else if self.conviction.is_refuted() && !self.disputes.are_open() {
             self.drop_log_of_hidden_sums(context);
             self.seal_anew(context);
         }
@@ -212,7 +211,7 @@ impl Replica {
         self.note_unchecked_sums(context, |_| true);
         let unproved = self.mark_gate.unproved();
         if self.broken().iter().any(|span| unproved.touch(span))
-            && !self.conviction.sound_fellows().is_empty()
+            && self.conviction.sound_fellows().next().is_some()
         {
             context.journal.void_log(self.group.range.span.clone());
             self.resolution = None;

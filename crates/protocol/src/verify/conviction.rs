@@ -4,6 +4,8 @@
 //! so none gives up its rows on a seal's word alone. It compares those stretches with its fellows (W3), and seals them anew
 //! if they are equal. Otherwise a dispute follows, which it loses to any current fellow whose rows add up there.
 
+use std::collections::BTreeMap;
+
 use tessera_model::{Instant, NodeId, Span, Spans};
 
 use crate::context::Context;
@@ -15,9 +17,9 @@ pub(crate) struct Conviction {
     broken: Vec<Span>,
     /// The parts of those that have yet to be found equal to a witness's.
     uncompared: Vec<Span>,
-    /// What its fellows are asked to prove, under which nonce, and who has passed.
+    /// What its fellows are asked to prove, under which nonce, and what each has last said to that.
     question: (u64, Vec<Span>),
-    sound: Vec<NodeId>,
+    opinions: BTreeMap<NodeId, Opinion>,
     ask_at: Instant,
     /// The current fellow that has answered last.
     fellow: Option<NodeId>,
@@ -62,17 +64,22 @@ impl Conviction {
         self.uncompared.last()
     }
 
-    /// Returns whether that was the last page.
-    pub fn on_equal(&mut self, page: &Span) -> bool {
+    /// Two witnesses have had the same rows on this page.
+    pub fn on_equal(&mut self, page: &Span) {
         self.uncompared = without(&self.uncompared, page);
-        self.stands() && self.uncompared.is_empty()
+    }
+
+    /// Its rows are right, and it knows whether a fellow's seals are any better.
+    pub fn is_refuted(&self) -> bool {
+        self.uncompared.is_empty()
+            && self.opinions.values().any(|it| matches!(it, Opinion::Passed | Opinion::Failed))
     }
 
     /// What to send each fellow, if it is time. They prove the keys in dispute too.
     pub fn ask(&mut self, context: &mut Context, disputed: impl Iterator<Item = Span>) -> Option<ToRange> {
         let spans = Vec::from_iter(self.broken.iter().cloned().chain(disputed));
         if spans != self.question.1 {
-            (self.question, self.sound) = ((context.random.u64(..), spans), Vec::new());
+            (self.question, self.opinions) = ((context.random.u64(..), spans), BTreeMap::new());
         } else if context.now() < self.ask_at {
             return None;
         }
@@ -86,13 +93,12 @@ impl Conviction {
         } else {
             (self.fellow, self.heard_at) = (Some(from), now);
         }
-        self.sound.retain(|node| *node != from);
-        self.sound.extend((opinion == Opinion::Passed && nonce == self.question.0).then_some(from));
+        self.opinions.extend((nonce == self.question.0).then_some((from, opinion)));
     }
 
     /// The current fellows whose rows add up where these do not.
-    pub fn sound_fellows(&self) -> &[NodeId] {
-        &self.sound
+    pub fn sound_fellows(&self) -> impl Iterator<Item = NodeId> {
+        self.opinions.iter().filter(|(_, it)| **it == Opinion::Passed).map(|(node, _)| *node)
     }
 
     /// Nobody would contradict what it finds, so it must execute nothing.
@@ -120,10 +126,14 @@ mod tests {
     fn it_ends_only_once_all_that_is_broken_has_been_equal_and_a_repeat_undoes_no_page() {
         let (mut conviction, now) = (Conviction::default(), Instant::default());
         assert!(conviction.add(now, [span("a", "d")]));
-        assert!(!conviction.on_equal(&span("a", "c")));
+        conviction.hear(now, NodeId(2), 0, Opinion::Failed);
+        conviction.on_equal(&span("a", "c"));
         assert!(!conviction.add(now, [span("a", "d")]));
         assert!(conviction.add(now, [span("b", "e")]));
-        assert!(!conviction.on_equal(&span("c", "d")));
-        assert!(conviction.on_equal(&span("d", "z")));
+        for page in [span("c", "d"), span("d", "z")] {
+            assert!(!conviction.is_refuted());
+            conviction.on_equal(&page);
+        }
+        assert!(conviction.is_refuted());
     }
 }

@@ -34,10 +34,10 @@ impl SecondOpinions {
     pub fn on_asked(&mut self, asker: NodeId, nonce: u64, proof: impl FnOnce() -> Proof) -> Opinion {
         self.asked.retain(|it| it.asker != asker || it.nonce == nonce);
         if let Some(known) = self.asked.iter().find(|it| it.asker == asker) {
-            return if known.is_told { Opinion::Passed } else { Opinion::NotPassed };
+            return if known.is_told { Opinion::Passed } else { Opinion::Proving };
         }
         self.asked.push(Asked { asker, nonce, proof: proof(), is_told: false });
-        Opinion::NotPassed
+        Opinion::Proving
     }
 
     /// The answers that need not wait for the next question.

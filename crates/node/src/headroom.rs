@@ -11,6 +11,7 @@ use tessera_store::{Space, Store};
 use tracing::{error, info};
 
 use crate::process::Process;
+use crate::seals::Upkeep;
 use crate::{Background, Error, Options, threads};
 
 /// The next look comes before a disk this fast could have used up the margin.
@@ -89,14 +90,17 @@ impl Process {
     ) -> Result<Watch, Error> {
         self.inbox.gauge.lock().written_bytes = 0;
         let (budget, mut urgencies, mut edges_epoch) = (store.budget(), [None, None], None);
+        let upkeep = Upkeep::new(scope, store, &self.inbox, &self.meters);
         let mut look = move || {
             let began = Instant::now();
             *self.meters.background.lock() = Background {
                 budget: budget.usage(),
                 compaction_debt_bytes: store.review_compaction(),
                 index_bytes: store.index_bytes(),
+                seals: store.seal_counts().unwrap_or_default(),
             };
             self.name_edges(store, &mut edges_epoch);
+            upkeep.begin_if_needed();
             let written_bytes = self.inbox.gauge.lock().written_bytes;
             // A disk that cannot be measured fails its next write too, which reports it.
             let Ok(measurement) = store.measure_headroom() else { return PAUSE_MAX };

@@ -2,6 +2,9 @@
 //!
 //! The test is a program of its own, since a process that is being started holds the locks of other tests' stores for a moment.
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
@@ -64,7 +67,7 @@ fn a_changed_offset_in_a_block_does_not_crash_its_reader() {
 }
 
 /// The block's two restarts become none, and RocksDB takes such a block for empty.
-fn load_from_a_block_without_restarts(folder: &Path) {
+fn open_with_a_block_without_restarts(folder: &Path) -> Store {
     let open = || Store::open(folder, &Options::small()).unwrap();
     let (store, cell) = (open(), |key: u32| Cell::Value(Key::new(key.to_be_bytes())));
     for byte in [1, 2] {
@@ -76,7 +79,12 @@ fn load_from_a_block_without_restarts(folder: &Path) {
     drop(store);
     let files = fs::read_dir(folder.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
     change_block(&files.max_by_key(|file| file.metadata().unwrap().len()).unwrap(), 4, 2);
-    if let Ok(Completion::Loaded(rows)) = open().read(ReadWork::Load(vec![(ReadId(0), cell(0))])) {
+    open()
+}
+
+fn load_from_a_block_without_restarts(folder: &Path) {
+    let load = ReadWork::Load(vec![(ReadId(0), Cell::Value(Key::new([0; 4])))]);
+    if let Ok(Completion::Loaded(rows)) = open_with_a_block_without_restarts(folder).read(load) {
         assert_eq!(rows[0].1.as_ref().map(|row| row.value[0]), Some(2), "an old row is loaded");
     }
 }
@@ -95,4 +103,22 @@ fn a_changed_count_of_restarts_does_not_hide_its_block() {
     let is_old = String::from_utf8_lossy(&output.stderr).contains("failed: an old row is loaded");
     assert!(output.status.code().is_some() && !is_old, "the process crashed, or an old row is loaded");
     assert!(output.status.success(), "{output:?}");
+}
+
+/// Both ways through the table pass over the block alike, so only the seal can tell. It is a process of its own like the others.
+#[test]
+fn the_old_rows_that_a_hidden_block_uncovers_fail_their_proof_and_give_no_copy() {
+    if env::var("IS_CHILD").is_ok() {
+        return seals::assert_is_found(
+            &open_with_a_block_without_restarts(&env::current_dir().unwrap()),
+            &[0; 4],
+        );
+    }
+    let (folder, mut child) = (tempfile::tempdir().unwrap(), Command::new(env::current_exe().unwrap()));
+    let output =
+        child.arg("hidden_block_uncovers").env("IS_CHILD", "1").current_dir(folder.path()).output().unwrap();
+    assert!(
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains("1 passed"),
+        "{output:?}"
+    );
 }

@@ -2,6 +2,9 @@
 //!
 //! The tests are a program of their own, since they search and change its memory.
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
@@ -9,7 +12,7 @@ use std::thread;
 
 use tessera_model::*;
 use tessera_protocol::disk::{
-    Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
+    Completion, Met, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
 use tessera_store::{Options, Quota, Store};
 
@@ -42,8 +45,20 @@ fn change_memory(inverted: &[u8], place: usize) {
     }
 }
 
-/// Scans the row, changes that part of its table in memory, and loads the row. `None` stands for the first byte that is not zero.
-fn load_after_a_flip(part: std::ops::Range<usize>, place: Option<usize>) {
+fn assert_is_not_read_as_absent(store: &Store) {
+    if let Ok(Completion::Loaded(rows)) =
+        store.read(ReadWork::Load(vec![(ReadId(0), Cell::Value(Key::new(KEY)))]))
+    {
+        assert!(rows[0].1.is_some(), "the row is read as absent");
+    }
+}
+
+fn write(store: &Store, edit: StoreEdit) {
+    store.write(&[StoreBatch { position: store.applied_position().next(), edits: vec![edit] }]).unwrap();
+}
+
+/// Scans the row, changes that part of its table in memory, and goes on. `None` stands for the first byte that is not zero.
+fn after_a_flip(part: std::ops::Range<usize>, place: Option<usize>, go_on: impl FnOnce(&Store)) {
     let _alone = ONE_AT_A_TIME.lock();
     let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new(KEY)));
     let open = || Store::open(folder.path(), &Options::small()).unwrap();
@@ -62,28 +77,44 @@ fn load_after_a_flip(part: std::ops::Range<usize>, place: Option<usize>) {
     let place = place.or(inverted.iter().position(|byte| !byte != 0)).unwrap();
     // This thread's stack may have an old copy of the block where its next calls would lie.
     thread::spawn(move || change_memory(&inverted, place)).join().unwrap();
-    if let Ok(Completion::Loaded(rows)) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])) {
-        assert!(rows[0].1.is_some(), "the row is read as absent");
-    }
+    go_on(&store);
 }
 
 #[test]
 fn a_row_whose_key_or_type_changes_in_memory_after_a_scan_is_not_read_as_absent() {
-    load_after_a_flip(0..TYPE + 1, Some(TYPE - 1));
-    load_after_a_flip(0..TYPE + 1, Some(TYPE));
+    after_a_flip(0..TYPE + 1, Some(TYPE - 1), assert_is_not_read_as_absent);
+    after_a_flip(0..TYPE + 1, Some(TYPE), assert_is_not_read_as_absent);
 }
 
 /// A stated limit. See docs/promises.md. A table's filter and index are read once, as it is opened.
 #[test]
 #[should_panic(expected = "the row is read as absent")]
 fn a_row_whose_filter_changes_in_memory_is_not_read_as_absent() {
-    load_after_a_flip(FILTER, None);
+    after_a_flip(FILTER, None, assert_is_not_read_as_absent);
 }
 
-/// A stated limit. See docs/promises.md. The tombstone of a cleared span comes to begin below the row.
+/// A proof uses no filter, and a copy has the right row. So this shows only once the wrong load has been acted on.
 #[test]
-#[should_panic(expected = "the row is read as absent")]
-fn a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent() {
+fn a_write_over_a_row_that_its_filter_has_hidden_fails_its_proof_and_gives_no_copy() {
+    let cell = Cell::Value(Key::new(KEY));
+    for met in [Met::of(cell.view(), None), Met::UNKNOWN] {
+        after_a_flip(FILTER, None, |store| {
+            seals::assert_all_hold(store);
+            write(
+                store,
+                StoreEdit::Rewrite(
+                    Writes::of(Version::default(), [(cell.clone(), Some(5.into()))]),
+                    vec![met],
+                ),
+            );
+            store.flush().unwrap();
+            seals::assert_is_found(store, KEY);
+        });
+    }
+}
+
+/// The tombstone of a cleared range comes to begin below the row.
+fn after_a_flip_in_a_tombstone(go_on: impl FnOnce(&Store)) {
     const START: &[u8] = b"the first kez";
     const TOMBSTONE: u8 = 0xF;
     let _alone = ONE_AT_A_TIME.lock();
@@ -91,20 +122,30 @@ fn a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent()
     // The tombstone would be flushed at once if the disk were nearly full, or the span had many of its rows.
     let quota = Some(Quota { folder: folder.path().into(), bytes: 64 << 20 });
     let open = || Store::open(folder.path(), &Options { quota: quota.clone(), ..Options::small() }).unwrap();
-    let write = |store: &Store, edit| {
-        store.write(&[StoreBatch { position: store.applied_position().next(), edits: vec![edit] }])
-    };
     let (store, writes) = (open(), Writes::of(Version::default(), [(cell.clone(), Some(Value::new("100")))]));
-    write(&store, StoreEdit::Write(writes)).and_then(|()| store.flush()).unwrap();
+    let cleared = Span { start: Key::new(START), end: Key::new("u") };
+    store.set_edges(&[&cleared]);
+    write(&store, StoreEdit::Write(writes));
+    store.flush().and_then(|()| store.tend_seals(|| true)).unwrap();
     drop(store);
 
     let store = open();
-    write(&store, StoreEdit::Clear(Span { start: Key::new(START), end: Key::new("u") })).unwrap();
+    write(&store, StoreEdit::Clear(cleared));
     // The length counts the type and the sequence number, which follow the key.
     let entry = [START.len() as u8 + 8].into_iter().chain(START.iter().copied()).chain([TOMBSTONE]);
     let inverted: Vec<_> = entry.map(|byte| !byte).collect();
     thread::spawn(move || change_memory(&inverted, START.len())).join().unwrap();
-    if let Ok(Completion::Loaded(rows)) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])) {
-        assert!(rows[0].1.is_some(), "the row is read as absent");
-    }
+    go_on(&store);
+}
+
+/// A stated limit. See docs/promises.md.
+#[test]
+#[should_panic(expected = "the row is read as absent")]
+fn a_row_beside_a_tombstone_that_changes_in_the_memtable_is_not_read_as_absent() {
+    after_a_flip_in_a_tombstone(assert_is_not_read_as_absent);
+}
+
+#[test]
+fn a_row_that_a_changed_tombstone_hides_fails_its_proof_and_gives_no_copy() {
+    after_a_flip_in_a_tombstone(|store| seals::assert_is_found(store, KEY));
 }

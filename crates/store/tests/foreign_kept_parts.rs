@@ -1,6 +1,9 @@
 //! What a repair has kept is replaced by what the same repair has kept in the other history of a machine that was set back
 //! with its memory. Both have the same authors, and only their journals' hashes differ.
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -88,6 +91,7 @@ fn load(store: &Store) -> Result<Option<Value>, Error> {
 fn take_back(store: &Store) -> Option<Value> {
     let author_of = |position| (position >= AUTHOR.first).then_some(AUTHOR);
     let lost = store.finish_replay_reporting(author_of, drop).unwrap();
+    seals::assert_none_is_broken(store);
     lost.is_empty().then(|| load(store).unwrap().unwrap())
 }
 

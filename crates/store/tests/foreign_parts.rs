@@ -1,14 +1,18 @@
 //! Single parts of another store, put into this one. A machine that is set back with its memory draws the same random
 //! names again, so the parts of its two histories have the same names.
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::fs;
 
+use tempfile::TempDir;
 use tessera_model::{
     Cell, ClusterId, CopyId, IncarnationId, JournalHash, Key, Position, Span, Value, Version,
 };
 use tessera_protocol::Author;
 use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_store::{Options, Store, repair};
+use tessera_store::{Error, Options, Store, repair};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Two stores seal a copy of one row, and ours is given that `part` of the other before it replays its install.
@@ -35,6 +39,7 @@ fn replay_with(part: &str, their_value: Option<&str>) -> Option<Option<Value>> {
     let Completion::Loaded(mut rows) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])).unwrap() else {
         panic!("a load gives rows")
     };
+    seals::assert_none_is_broken(&store);
     is_whole.then(|| rows.remove(0).1.map(|row| row.value))
 }
 
@@ -98,6 +103,7 @@ fn take_back_with(part: Option<&str>) -> Option<Value> {
     let Completion::Loaded(mut rows) = store.read(ReadWork::Load(vec![(ReadId(0), cell)])).unwrap() else {
         panic!("a load gives rows")
     };
+    seals::assert_none_is_broken(&store);
     is_whole.then(|| rows.remove(0).1.unwrap().value)
 }
 
@@ -109,11 +115,9 @@ fn a_kept_folder_from_another_history_is_not_taken_back_although_it_has_the_same
     assert_ne!(take_back_with(Some("")), Some(Value::new("theirs")), "the other history's row is served");
 }
 
-/// A stated limit. See docs/promises.md. Both histories give a table the same identity and the same salt for its
-/// checksums, which two stores cannot be made to do. So ours is given the other's only block, with our salt.
-#[test]
-#[should_panic(expected = "the other history's row is served")]
-fn a_live_table_from_another_history_is_not_read_although_it_has_the_same_identity() {
+/// Both histories give a table the same identity and the same salt for its checksums, which two stores cannot be made to do.
+/// So ours is given the other's only block, with our salt.
+fn open_with_a_foreign_table() -> (Result<Store, Error>, TempDir) {
     let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::Value(Key::new("key")));
     let open = |history: &str| Store::open(&folder.path().join(history), &Options::small());
     let [(table, mut ours), (_, theirs)] = ["first", "other"].map(|history| {
@@ -132,8 +136,22 @@ fn a_live_table_from_another_history_is_not_read_although_it_has_the_same_identi
     ours.splice(..end + 5, [&theirs[..=end], &checksum(&theirs[..end])].concat());
     fs::write(table, ours).unwrap();
 
-    let loaded = open("first").and_then(|store| store.read(ReadWork::Load(vec![(ReadId(0), cell)])));
+    (open("first"), folder)
+}
+
+/// A stated limit. See docs/promises.md.
+#[test]
+#[should_panic(expected = "the other history's row is served")]
+fn a_live_table_from_another_history_is_not_read_although_it_has_the_same_identity() {
+    let ((store, _folder), cell) = (open_with_a_foreign_table(), Cell::Value(Key::new("key")));
+    let loaded = store.and_then(|store| store.read(ReadWork::Load(vec![(ReadId(0), cell)])));
     let Ok(Completion::Loaded(mut rows)) = loaded else { return };
     let row = rows.remove(0).1.map(|row| row.value);
     assert_ne!(row, Some(Value::new("other")), "the other history's row is served");
+}
+
+#[test]
+fn a_live_table_from_another_history_fails_its_proof_and_gives_no_copy() {
+    let (store, _folder) = open_with_a_foreign_table();
+    seals::assert_is_found(&store.unwrap(), b"key");
 }

@@ -3,6 +3,9 @@
 
 #![expect(unsafe_code, reason = "it stands in for the C library's")]
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::ffi::c_int;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -122,6 +125,7 @@ impl Node {
         let loaded = self.store.read(ReadWork::Load((0..).map(ReadId).zip(cells()).collect()));
         let Completion::Loaded(rows) = loaded.unwrap() else { unreachable!() };
         assert!(rows.iter().all(|(_, row)| row.as_ref().is_some_and(|row| row.value[0] == byte)));
+        seals::assert_all_hold(&self.store);
     }
 }
 

@@ -1,5 +1,8 @@
 //! Bits that are wrong at one start and right at a later one, as a failing cable or controller may make them.
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -27,6 +30,7 @@ fn read(store: &Store) -> Option<Value> {
         store.finish_replay_reporting(|at| (at >= AUTHOR.first).then_some(AUTHOR), drop).unwrap().is_empty();
     let load = ReadWork::Load(vec![(ReadId(0), Cell::Value(Key::new("key")))]);
     let Completion::Loaded(mut rows) = store.read(load).unwrap() else { panic!("a load gives rows") };
+    seals::assert_none_is_broken(store);
     is_whole.then(|| rows.remove(0).1.unwrap().value)
 }
 

@@ -2,6 +2,9 @@
 //!
 //! `SEEDS` says how many stories are played, and `FIRST` which comes first.
 
+#[path = "common/seals.rs"]
+mod seals;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::{env, fs};
@@ -187,16 +190,16 @@ impl Node {
             let values = values.filter_map(|(cell, value)| Some((cell.key(), value.as_ref()?)));
             assert!(rows.iter().map(|(key, row)| (key, &row.value)).eq(values), "a scan is wrong");
         }
-        store
-            .read(ReadWork::Chunk {
-                copy: CopyId(0),
-                span: Span::data(),
-                cursor: None,
-                bytes: 1 << 30,
-                omission: None,
-                proves: true,
-            })
-            .map(drop)
+        let read = store.read(ReadWork::Chunk {
+            copy: CopyId(0),
+            span: Span::data(),
+            cursor: None,
+            bytes: 1 << 30,
+            omission: None,
+            proves: true,
+        })?;
+        assert!(matches!(read, Completion::Chunk { .. }), "{read:?}");
+        seals::try_all(store).map(drop)
     }
 
     fn repair(&self, report: &Error) {

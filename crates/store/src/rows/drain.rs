@@ -3,12 +3,14 @@
 //! ```text
 //! 1  a new buffer takes the writes
 //! 2  the *reach* is stored: the last batch of which the tables may hold rows
-//! 3  each family's file is written, and adopted
-//! 4  the applied position is stored
-//! 5  the old buffer is dropped
+//! 3  each family's file is written
+//! 4  the seals are stored, as they will be
+//! 5  the files are adopted
+//! 6  the applied position is stored
+//! 7  the old buffer is dropped
 //! ```
 //!
-//! After a crash between 2 and 4 the tables hold some rows from beyond their applied position. A replay writes those again, which
+//! After a crash between 2 and 6 the tables hold some rows from beyond their applied position. A replay writes those again, which
 //! is harmless because writes are absolute, provided that the journal still goes as far as the reach.
 
 #[cfg(test)]
@@ -19,17 +21,19 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tessera_budget::{DiskBudget, Work};
+use tessera_model::Position;
 
 use super::buffer::Buffer;
 use super::{Buffers, Rows};
 use crate::Error;
 use crate::cell::Family;
+use crate::seals::{Draft, Tally, is_file_of_seals};
 use crate::tables::tuning::DeletedRuns;
 use crate::tables::{TableFile, TableFiles, Tables, Times};
 
-/// The folder in which files are written before they are adopted.
+/// The folder in which files are written before they are adopted. It also has the seals.
 pub struct Workspace {
-    folder: PathBuf,
+    pub folder: PathBuf,
     budget: DiskBudget,
     table_files: TableFiles,
 }
@@ -49,21 +53,33 @@ impl Workspace {
         Ok(workspace)
     }
 
-    /// A file is never written over, since RocksDB may have a link to it.
     fn empty(&self) -> io::Result<()> {
-        crate::folder::list(&self.folder)?.iter().try_for_each(|file| self.budget.remove_file(file))
+        let files = crate::folder::list(&self.folder)?;
+        self.remove(files.iter().filter(|file| !is_file_of_seals(file)))
+    }
+
+    /// A file is never written over, since RocksDB may have a link to it.
+    fn remove<'a>(&self, mut files: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
+        files.try_for_each(|file| self.budget.remove_file(file))
     }
 
     /// `None` if the family has no rows.
-    fn write(&self, tables: &Tables, buffer: &Buffer, family: Family) -> Result<Option<Drained>, Error> {
-        self.empty()?;
+    fn write(
+        &self,
+        tables: &Tables,
+        buffer: &Buffer,
+        family: Family,
+        mut tally: Option<Tally>,
+    ) -> Result<Option<Drained>, Error> {
         buffer.take_removals(family);
         let mut drained = Drained { paths: vec![], times: Times::default() };
         let (mut table, mut deleted_runs) = (None, DeletedRuns::default());
         for leaf in buffer.checked_leaves(family) {
             // Until the applied position has passed a row that has gone wrong here, the journal has the right one.
             let leaf = leaf?;
-            for (key, stored) in leaf.sorted().into_iter().map(|offset| leaf.at(offset)) {
+            for (offset, replaced) in leaf.folded(family) {
+                let (key, stored) = leaf.at(offset);
+                tally.iter_mut().for_each(|tally| tally.add((key, stored), replaced));
                 let table = match &mut table {
                     Some(table) => table,
                     None => table.insert(self.begin_rows(tables, &mut drained, family, key)?),
@@ -73,6 +89,7 @@ impl Workspace {
                 deleted_runs.note(key, stored.is_none());
             }
         }
+        tally.into_iter().for_each(Tally::finish);
         let Some(table) = table else { return Ok(None) };
         table.finish()?;
         if let Some(deleted) = deleted_runs.key() {
@@ -101,7 +118,7 @@ impl Workspace {
     }
 
     fn add_table(&self, drained: &mut Drained, family: Family) -> Result<TableFile, Error> {
-        let path = self.folder.join(format!("{}.sst", drained.paths.len()));
+        let path = self.folder.join(format!("{}-{}.sst", family.name(), drained.paths.len()));
         let table = self.table_files.create(family, &path)?;
         drained.paths.push(path);
         Ok(table)
@@ -116,6 +133,21 @@ impl Rows {
         self.drain_in_steps(&workspace, || {}).inspect_err(|_| _ = workspace.empty())
     }
 
+    /// Stores the seals as they are, unless the tables are halfway through a drain.
+    pub fn store_seals(&self) -> Result<(), Error> {
+        let _no_drain = self.draining.lock();
+        if self.buffers().len() > 1 {
+            return Ok(());
+        }
+        let draft = self.draft_seals(self.tables.applied_position()?)?;
+        draft.map_or(Ok(()), |mut draft| draft.store(&self.seals, &self.tables))
+    }
+
+    fn draft_seals(&self, position: Position) -> Result<Option<Draft>, Error> {
+        let _changing = self.changing_tables.lock();
+        self.seals.draft(&self.tables, position)
+    }
+
     fn drain_in_steps(&self, workspace: &Workspace, mut after_step: impl FnMut()) -> Result<(), Error> {
         let full = self.begin_buffer();
         let applied_position = full[0].applied_position();
@@ -125,22 +157,48 @@ impl Rows {
         after_step();
         // There is more than one only after a drain that failed.
         for buffer in full.iter().rev() {
-            for family in Family::ALL {
-                while let Some(drained) = workspace.write(&self.tables, buffer, family)? {
-                    after_step();
-                    if self.adopt(workspace, buffer, family, drained)? {
-                        break;
-                    }
-                }
-                after_step();
-            }
+            self.drain_buffer(workspace, buffer, &mut after_step)?;
         }
-        workspace.empty()?;
         self.tables.store_applied_position(applied_position)?;
         after_step();
         let newest = [self.newest()].into();
         *self.buffers.write() = newest;
         Ok(())
+    }
+
+    fn drain_buffer(
+        &self,
+        workspace: &Workspace,
+        buffer: &Buffer,
+        mut after_step: impl FnMut(),
+    ) -> Result<(), Error> {
+        let families = Family::ALL.into_iter().filter(|family| !buffer.is_adopted(*family));
+        if families.clone().next().is_none() {
+            return Ok(());
+        }
+        workspace.empty()?;
+        let (tables, mut written) = (&self.tables, vec![]);
+        let mut draft = self.draft_seals(buffer.applied_position())?;
+        for family in families {
+            let tally = draft.as_mut().map(|draft| draft.tally(tables, family));
+            written.push((family, workspace.write(tables, buffer, family, tally)?));
+            after_step();
+        }
+        draft.iter_mut().try_for_each(|draft| draft.store(&self.seals, tables))?;
+        after_step();
+        for (family, mut files) in written {
+            while let Some(drained) = files.as_mut()
+                && !self.adopt(workspace, buffer, family, drained, draft.as_mut())?
+            {
+                workspace.remove(drained.paths.iter())?;
+                // The rows that it leaves out this time are those of stretches that have been unsealed.
+                files = workspace.write(tables, buffer, family, None)?;
+                after_step();
+            }
+            buffer.set_adopted(family);
+            after_step();
+        }
+        Ok(workspace.empty()?)
     }
 
     /// Returns the buffers that there were.
@@ -161,7 +219,8 @@ impl Rows {
         workspace: &Workspace,
         buffer: &Buffer,
         family: Family,
-        mut drained: Drained,
+        drained: &mut Drained,
+        draft: Option<&mut Draft>,
     ) -> Result<bool, Error> {
         let _changing = self.changing_tables.lock();
         let removed = buffer.take_removals(family);
@@ -171,12 +230,14 @@ impl Rows {
             }
         }
         if !removed.is_empty() {
-            let mut tombstones = workspace.add_table(&mut drained, family)?;
+            let mut tombstones = workspace.add_table(drained, family)?;
             removed.iter().try_for_each(|keys| tombstones.bury(keys))?;
             tombstones.finish()?;
         }
         self.tables.times.write().merge(&drained.times);
         self.tables.adopt(family, &drained.paths)?;
+        draft.into_iter().for_each(|draft| draft.adopt(&self.seals, family));
+        buffer.set_adopted(family);
         Ok(true)
     }
 }

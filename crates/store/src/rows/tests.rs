@@ -46,7 +46,7 @@ fn a_wrong_row_in_a_buffer_is_neither_read_nor_copied_nor_drained() {
     let folder = TempDir::new().unwrap();
     let store = replayed(&folder);
     let stored = flip_recent(&store);
-    store.rows.newest().write(Family::Short, &[(KEY, Some(&stored))], &[Family::Short.hash(KEY)]);
+    store.rows.newest().write_one(Family::Short, (KEY, Some(&stored)));
     let chunk = ReadWork::Chunk {
         copy: CopyId(0),
         span: Span::data(),

@@ -25,7 +25,8 @@ use rocksdb::LiveFile;
 use tessera_budget::Work;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use self::summary::{Builder, Holding, Prefix, Suffix, Summary};
+use self::summary::{Builder, Holding, Prefix, Summary};
+pub use self::summary::{Suffix, last_suffix};
 use super::{Tables, path_of};
 use crate::cell::{Bounds, Family};
 use crate::damage::{Outline, read_back_by};

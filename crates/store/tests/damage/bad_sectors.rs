@@ -363,7 +363,7 @@ fn another_file_whose_inode_is_unreadable_does_not_end_the_node() {
         node.trim().unwrap();
         drop(fault);
         node.start();
-        assert_eq!((node.count_lost(), node.disk.lost), (0, vec![]));
+        assert_eq!((node.count_lost(), &node.disk.lost), (0, &vec![]));
         lost
     };
     let lost = std::thread::scope(|scope| {

@@ -296,9 +296,8 @@ fn first_row_after_a_copy(chunk: Opaque) -> Result<Option<u8>, Error> {
     Ok(receiver.load()?.remove(0).1.map(|row| row.value[0]))
 }
 
-/// The same open bug. The first sixteen keys have all moved beyond the span's end, so both ways miss them alike.
+/// The first sixteen keys have all moved beyond the span's end, so both ways miss them alike, and only the proof can tell.
 #[test]
-#[should_panic(expected = "an old row is copied")]
 fn a_key_that_has_changed_at_the_edge_of_a_chunk_hides_no_rows_from_a_copy() {
     let copy = |disk: &Disk| {
         let work = ReadWork::Chunk {

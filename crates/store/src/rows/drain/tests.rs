@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tempfile::TempDir;
-use tessera_model::{Cell, CopyId, Key, Position, RequestId, Span, Uuid, Value, Version};
-use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_model::{Cell, CopyId, Key, Position, RequestId, Row, Span, Uuid, Value, Version};
+use tessera_protocol::disk::{BulkWork, Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 
 use super::*;
 use crate::{Options, Store, folder};
@@ -12,7 +12,7 @@ use crate::{Options, Store, folder};
 const OWNERS: std::ops::Range<u8> = 0..9;
 const REPLACED: std::ops::Range<u8> = 3..6;
 const COPY: CopyId = CopyId(1);
-const STEPS: usize = 2 + 2 * Family::ALL.len();
+const STEPS: usize = 3 + 2 * Family::ALL.len();
 
 #[derive(Clone, Copy, Debug)]
 enum Edit {
@@ -38,7 +38,18 @@ fn replay(store: &Store, journal: &[Edit]) {
     let span = || Span { start: Key::new([REPLACED.start]), end: Key::new([REPLACED.end]) };
     for (position, edit) in (1..).map(Position).zip(journal).skip(store.applied_position().0 as usize) {
         let edit = match *edit {
-            Edit::Put(start, end, value) => StoreEdit::Write(writes(start..end, value)),
+            // The odd owners' writes are blind.
+            Edit::Put(start, end, value) => {
+                let before = expected(&journal[..position.0 as usize - 1]);
+                let met = |owner: u8| {
+                    let row = before[3 * usize::from(owner)]
+                        .map(|it| Row { value: Value::new([it]), version: Version::default() });
+                    cells(owner).map(|cell| {
+                        if owner % 2 == 1 { Met::UNKNOWN } else { Met::of(cell.view(), row.as_ref()) }
+                    })
+                };
+                StoreEdit::Rewrite(writes(start..end, value), (start..end).flat_map(met).collect())
+            }
             Edit::Clear => StoreEdit::Clear(span()),
             Edit::Install => StoreEdit::Install(COPY, span()),
         };
@@ -94,6 +105,18 @@ fn check_crash(folder: &Path, journal: &[Edit]) {
     replay(&store, journal);
     assert_eq!(store.finish_replay().unwrap(), []);
     assert_eq!(stored(&store), expected(journal), "after a crash in {journal:?}");
+    check_seals(&store, journal);
+}
+
+/// Only a clear or an install unseals anything.
+fn check_seals(store: &Store, journal: &[Edit]) {
+    let prove = || store.prove(vec![Span::data(), Span::data().listing()]).unwrap();
+    let is_replaced = journal.iter().any(|edit| !matches!(edit, Edit::Put(..)));
+    assert!(prove().broken.is_empty() && prove().rest.is_empty(), "after {journal:?}");
+    assert!(is_replaced || prove().unsealed.is_empty(), "after {journal:?}");
+    assert_eq!(store.tend_seals(|| true).unwrap(), []);
+    store.flush().unwrap();
+    assert!(prove().broken.is_empty() && prove().unsealed.is_empty(), "after {journal:?}");
 }
 
 fn drain_beside(edits: &[Edit]) {
@@ -105,6 +128,8 @@ fn drain_beside(edits: &[Edit]) {
         let mut journal = vec![Edit::Put(0, 9, 1)];
         replay(&store, &journal);
         store.flush().unwrap();
+        store.set_edges(&[&Span { start: Key::new([REPLACED.start]), end: Key::new([REPLACED.end]) }]);
+        store.tend_seals(|| true).unwrap();
         journal.push(Edit::Put(1, 8, 2));
         replay(&store, &journal);
 
@@ -123,9 +148,15 @@ fn drain_beside(edits: &[Edit]) {
         store.rows.drain_in_steps(&store.rows.draining.lock(), after_step).unwrap();
         assert!(step >= STEPS);
         assert_eq!(stored(&store), expected(&journal), "with {edits:?} at {interrupted}");
+        check_seals(&store, &journal);
         store.flush().unwrap();
         check_crash(folder.path(), &journal);
     }
+}
+
+#[test]
+fn the_seals_outlast_a_crash_at_any_step_of_a_drain() {
+    drain_beside(&[Edit::Put(2, 7, 3)]);
 }
 
 #[test]
@@ -156,7 +187,7 @@ fn a_drain_that_fails_leaves_no_files_and_loses_no_rows() {
     let offered = folder.path().join("offered");
     fs::remove_dir(&offered).unwrap();
     assert!(store.flush().is_err());
-    assert_eq!(files(&folder.path().join("drained")), []);
+    assert!(files(&folder.path().join("drained")).iter().all(|(file, _)| is_file_of_seals(file)));
     assert_eq!(stored(&store), expected(&journal));
 
     fs::create_dir(offered).unwrap();
@@ -197,7 +228,7 @@ fn small_rows_bring_on_a_drain_sooner_if_one_transaction_writes_many() {
             Writes::of(version, keys.map(|key| (Cell::Value(key), Some(Value::new([0; 200])))))
         };
         let transactions: Vec<_> = (0..1000 / rows_each).map(transaction).collect();
-        rows.write(transactions.iter().flat_map(Writes::iter));
+        rows.write(transactions.iter().flat_map(Writes::iter).map(|write| (write, None)));
         rows.newest().weight() / rows.newest().bytes()
     };
     assert_eq!([5, 200].map(weight_for_each_byte), [1, 3]);

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cell::Bounds;
+use crate::rows::head;
 
 /// A key's *prefixes* end with a separator. Only the first few count, and only within so many bytes.
 const PREFIXES_MAX: usize = 6;
@@ -18,14 +19,23 @@ const BUCKET_PREFIXES: usize = 20;
 const PARTS: usize = 16;
 const SAMPLED_ONE_IN: usize = 13;
 
+fn is_separator(byte: &u8) -> bool {
+    matches!(byte, b'/' | b':' | b'#' | b'|')
+}
+
 fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let ends =
-        key.iter().zip(1..=PREFIX_BYTES_MAX).filter(|(byte, _)| matches!(byte, b'/' | b':' | b'#' | b'|'));
+    let ends = key.iter().zip(1..=PREFIX_BYTES_MAX).filter(|(byte, _)| is_separator(byte));
     ends.map(|(_, end)| &key[..end]).take(PREFIXES_MAX)
 }
 
 /// The first 16 bytes after a prefix, filled up with zeros. A higher key never has a lower one.
 pub type Suffix = u128;
+
+/// After the key's last separator.
+#[inline]
+pub fn last_suffix(key: &[u8]) -> Suffix {
+    head(&key[key.iter().rposition(is_separator).map_or(0, |index| index + 1)..])
+}
 
 #[derive(Clone, Copy)]
 pub struct Prefix<'a> {
@@ -49,11 +59,7 @@ impl<'a> Prefix<'a> {
 
     /// The key has this prefix, or is above all that have it.
     pub fn suffix(self, key: &[u8]) -> Suffix {
-        key.strip_prefix(self.bytes).map_or(Suffix::MAX, |rest| {
-            let (mut bytes, length) = ([0; size_of::<Suffix>()], rest.len().min(size_of::<Suffix>()));
-            bytes[..length].copy_from_slice(&rest[..length]);
-            Suffix::from_be_bytes(bytes)
-        })
+        key.strip_prefix(self.bytes).map_or(Suffix::MAX, head)
     }
 
     pub fn key(self, suffix: Suffix) -> Vec<u8> {

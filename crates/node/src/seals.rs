@@ -1,0 +1,72 @@
+//! Keeps the store's seals in order in the background, and tells the operator of those that are broken.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::Scope;
+
+use tessera_model::Span;
+use tessera_protocol::disk::Completion;
+use tessera_store::Store;
+
+use crate::error::Fault;
+use crate::inbox::Inbox;
+use crate::workers::Workers;
+use crate::{Meter, Meters};
+
+/// Seeds and cuts stretches. Once it is dropped, that ends after the present step.
+pub struct Upkeep<'scope, 'env> {
+    store: &'scope Store,
+    inbox: &'scope Inbox,
+    rounds: Workers<'scope, 'env, ()>,
+    has_ended: Arc<AtomicBool>,
+}
+
+impl<'scope, 'env> Upkeep<'scope, 'env> {
+    pub fn new(
+        scope: &'scope Scope<'scope, 'env>,
+        store: &'scope Store,
+        inbox: &'scope Inbox,
+        meters: &'scope Meters,
+    ) -> Self {
+        let has_ended = Arc::<AtomicBool>::default();
+        let shared = has_ended.clone();
+        let round = move |()| match store.tend_seals(|| !shared.load(Relaxed)) {
+            Ok(broken) if broken.is_empty() => {}
+            Ok(broken) => {
+                raise_alarm(&broken, meters);
+                inbox.complete([Completion::Broken(None, broken)]);
+            }
+            // Such as a full disk. The next round tries again, and no transaction needs this one.
+            Err(error @ tessera_store::Error::Io(_)) => {
+                tracing::debug!(%error, "the seals could not be tended")
+            }
+            Err(error) => inbox.fail(Fault::of_store("sealing rows", error)),
+        };
+        Self { store, inbox, rounds: Workers::pool(scope, "store-seal", 1, round), has_ended }
+    }
+
+    pub fn begin_if_needed(&self) {
+        let is_needed = self.store.seals_need_tending() && self.rounds.jobs_waiting() == 0;
+        if let Err(error) = self.rounds.give(is_needed.then_some(())) {
+            self.inbox.fail(error.into());
+        }
+    }
+}
+
+impl Drop for Upkeep<'_, '_> {
+    fn drop(&mut self) {
+        self.has_ended.store(true, Relaxed);
+    }
+}
+
+pub fn raise_alarm(broken: &[Span], meters: &Meters) {
+    if let Some(first) = broken.first() {
+        meters.add(Meter::ProofsFailed, 1);
+        tracing::error!(
+            stretches = broken.len(),
+            ?first,
+            "rows of this node do not add up to their seals, so some are wrong or missing. Run `tessera check`, and check \
+             this machine's memory and disk"
+        );
+    }
+}

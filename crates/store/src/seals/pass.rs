@@ -1,0 +1,90 @@
+//! Reads the rows that the tables have in one stretch, and the writes that lie above them.
+//!
+//! It needs no snapshot of the buffers. The writes to each key fit the row beneath them whenever they are looked at, so it is
+//! enough that the tables, the seal and the list of undrained buffers are of one moment.
+
+use std::collections::BTreeMap;
+
+use rocksdb::{DBRawIterator, ReadOptions};
+use tessera_budget::Work;
+
+use super::stretches::Stretch;
+use super::sums::hash_of;
+use crate::cell::{Bounds, Family};
+use crate::rows::{Buffers, Replaced, Rows};
+use crate::{Error, row_checksum};
+
+/// The budget is paid after so many bytes.
+const STEP_BYTES: usize = 256 << 10;
+
+pub struct Pass<'a> {
+    rows: &'a Rows,
+    pub family: Family,
+    pub stretch: Stretch,
+    pub keys: Bounds,
+    tables: DBRawIterator<'a>,
+    /// Those whose rows the tables lack.
+    buffers: Buffers,
+}
+
+/// For each key that the buffers have: what its writes replace, and the hash of the row that they leave.
+pub type Undrained = BTreeMap<Vec<u8>, (Replaced, u64)>;
+
+impl<'a> Pass<'a> {
+    /// Over the stretch that has this key. It reads nothing yet.
+    pub fn begin(rows: &'a Rows, family: Family, key: &[u8]) -> Self {
+        let (_changing, state) = (rows.hold_tables(), rows.seals.state.lock());
+        let stretches = &state.families[family as usize];
+        let index = stretches.index_of(key);
+        let (stretch, keys) = (stretches[index].clone(), stretches.keys(index));
+        drop(state);
+        let tables = rows.tables.iterator(family, keys.clone(), ReadOptions::default());
+        let buffers = rows.buffers().iter().filter(|buffer| !buffer.is_adopted(family)).cloned().collect();
+        Self { rows, family, stretch, keys, tables, buffers }
+    }
+
+    pub fn undrained(&self) -> Result<Undrained, Error> {
+        let mut undrained = Undrained::new();
+        for buffer in self.buffers.iter().rev() {
+            let mut unread = self.keys.clone();
+            while !unread.is_empty() {
+                let leaf = buffer.read_leaf(self.family, &mut unread, false);
+                leaf.check()?;
+                for (offset, replaced) in leaf.folded(self.family) {
+                    let (key, stored) = leaf.at(offset);
+                    let earlier = undrained.get(key).map(|(first, hash)| first.then(|| *hash, replaced));
+                    undrained.insert(
+                        key.to_vec(),
+                        (earlier.unwrap_or(replaced), hash_of(self.family, key, stored)),
+                    );
+                }
+            }
+        }
+        Ok(undrained)
+    }
+
+    /// Gives the key, hash and size of each row in the tables to `visit`, until it returns false.
+    pub fn read(
+        &mut self,
+        work: Work,
+        mut visit: impl FnMut(&[u8], u64, usize) -> bool,
+    ) -> Result<(), Error> {
+        let (tables, family, budget) = (&mut self.tables, self.family, &self.rows.tables.budget);
+        budget.read(work, || tables.seek_to_first());
+        let mut step = || {
+            let mut step_bytes = 0;
+            while step_bytes < STEP_BYTES {
+                let Some((key, stored)) = tables.item() else { return Ok(tables.status().map(|()| false)?) };
+                row_checksum::check(key, stored)?;
+                step_bytes += key.len() + stored.len();
+                if !visit(key, hash_of(family, key, Some(stored)), key.len() + stored.len()) {
+                    return Ok(false);
+                }
+                tables.next();
+            }
+            Ok::<_, Error>(true)
+        };
+        while budget.read(work, &mut step)? {}
+        Ok(())
+    }
+}

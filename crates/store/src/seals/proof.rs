@@ -1,0 +1,164 @@
+//! Whether stretches add up to their seals.
+
+use tessera_budget::Work;
+use tessera_model::Span;
+
+use super::pass::Pass;
+use super::stretches::{bounds_of, span_of};
+use super::sums::{Sums, time_of};
+use crate::cell::{Bounds, Family};
+use crate::damage::Losses;
+use crate::rows::Rows;
+use crate::{Error, Store};
+
+/// One call stops after the stretch in which it has read so much. Finding a stretch in all tables costs about as much as
+/// reading the smallest.
+const PROOF_BYTES: u64 = 1 << 20;
+const STRETCH_BYTES_MIN: u64 = 16 << 10;
+
+/// Each span is one of values, or a [listing](Span::listing) of outcomes.
+#[derive(Debug, Default)]
+pub struct Proof {
+    /// The stretches that do not add up.
+    pub broken: Vec<Span>,
+    /// Those that have no seal yet, or have lost rows. Nothing is known of them.
+    pub unsealed: Vec<Span>,
+    /// What is left to be proved.
+    pub rest: Vec<Span>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Sound,
+    Broken,
+    Unsealed,
+}
+
+impl Proof {
+    /// Proves the stretch that has this key, and returns its keys and its size.
+    fn add(&mut self, rows: &Rows, family: Family, key: &[u8]) -> Result<(Bounds, u64), Error> {
+        let (verdict, keys, bytes) = prove(rows, family, key)?;
+        match verdict {
+            Verdict::Sound => {}
+            Verdict::Broken => self.broken.push(span_of(family, &keys)),
+            Verdict::Unsealed => self.unsealed.push(span_of(family, &keys)),
+        }
+        Ok((keys, bytes))
+    }
+}
+
+impl Store {
+    /// Proves the first stretches that overlap these spans, with all writes so far. It holds up no other work.
+    pub fn prove(&self, mut spans: Vec<Span>) -> Result<Proof, Error> {
+        let (mut proof, mut bytes) = (Proof::default(), 0);
+        let mut proved = Family::ALL.map(|_| Bounds::default());
+        spans.reverse();
+        while bytes < PROOF_BYTES
+            && let Some(span) = spans.pop()
+        {
+            // The stretch that ends first goes first. One of the other family that reaches beyond it overlaps the rest.
+            let parts = bounds_of(&span);
+            let end_of = |(family, keys): &(Family, Bounds)| {
+                let stretches = &self.rows.seals.state.lock().families[*family as usize];
+                stretches.end(stretches.index_of(&keys.start)).min(&keys.end).to_vec()
+            };
+            let ends: Vec<_> = parts.iter().map(end_of).collect();
+            let Some(end) = ends.iter().min().filter(|_| !span.is_empty()) else { continue };
+            for ((family, keys), _) in parts.iter().zip(&ends).filter(|(_, other)| *other == end) {
+                let (proved, mut key) = (&mut proved[*family as usize], keys.start.clone());
+                while key < *end {
+                    if !proved.contains(&key) {
+                        let (keys, more) = proof.add(&self.rows, *family, &key)?;
+                        (*proved, bytes) = (keys, bytes + more.max(STRETCH_BYTES_MIN));
+                    }
+                    key.clone_from(&proved.end);
+                }
+            }
+            let (family, keys) = &parts[0];
+            if *end < keys.end {
+                spans.push(Span { start: span_of(*family, &(end.clone()..end.clone())).start, ..span });
+            }
+        }
+        spans.reverse();
+        Ok(Proof { rest: spans, ..proof })
+    }
+}
+
+/// For a chunk that has read these of the keys of its `whole` copy. A stretch that takes many chunks is proved after its first
+/// and after its last, and those between fail only if it is known to be broken.
+pub fn chunk_proof(rows: &Rows, family: Family, read: &Bounds, whole: &Bounds) -> Result<Proof, Error> {
+    let (mut proof, mut unproved) = (Proof::default(), read.clone());
+    if whole.start < read.start && read.end < whole.end {
+        let state = rows.seals.state.lock();
+        let stretches = &state.families[family as usize];
+        let index = stretches.index_of(&read.start);
+        let stretch = &stretches[index];
+        if stretch.start < read.start
+            && *read.end < *stretches.end(index)
+            && stretch.seal.is_some()
+            && !stretch.is_broken
+        {
+            return Ok(proof);
+        }
+    }
+    while !unproved.is_empty() {
+        unproved.start = proof.add(rows, family, &unproved.start)?.0.end;
+    }
+    Ok(proof)
+}
+
+/// Returns the verdict on the stretch that has this key, with its keys and its size.
+fn prove(rows: &Rows, family: Family, key: &[u8]) -> Result<(Verdict, Bounds, u64), Error> {
+    loop {
+        let is_replayed = rows.seals.is_replayed(rows.newest().applied_position());
+        let mut pass = Pass::begin(rows, family, key);
+        let can_tell = is_replayed && holes_in(rows, family, &pass.keys)?.is_empty();
+        let Some(gap) = can_tell.then(|| gap_of(rows, &mut pass, |_, _| {})).transpose()?.flatten() else {
+            return Ok((
+                if pass.stretch.is_broken { Verdict::Broken } else { Verdict::Unsealed },
+                pass.keys,
+                0,
+            ));
+        };
+        let mut state = rows.seals.state.lock();
+        let (adds_up, stretches) =
+            (gap.is_zero(rows.seals.counted_from()), &mut state.families[family as usize]);
+        match stretches.find(&pass.stretch) {
+            Some(index) => stretches.get_mut(index).is_broken = !adds_up,
+            None if adds_up => {}
+            // Some of its rows may have been taken out of the buffers meanwhile.
+            None => continue,
+        }
+        let bytes = pass.stretch.seal.map_or(0, |seal| seal.sums.bytes());
+        return Ok((if adds_up { Verdict::Sound } else { Verdict::Broken }, pass.keys, bytes));
+    }
+}
+
+/// What the rows are short of their seal, if they have one. `note` is shown the hash of each row, and the last for a key counts.
+pub fn gap_of(rows: &Rows, pass: &mut Pass, mut note: impl FnMut(&[u8], u64)) -> Result<Option<Sums>, Error> {
+    let Some(seal) = pass.stretch.seal.clone() else { return Ok(None) };
+    let (family, counted_from) = (pass.family, rows.seals.counted_from());
+    let (undrained, mut found) = (pass.undrained()?, seal.sums.emptied());
+    // A write that has met a row counts it as it met it, whatever the tables have.
+    let mut met =
+        undrained.iter().filter(|(_, (replaced, _))| !replaced.is_blind).map(|(key, _)| key).peekable();
+    pass.read(Work::Copy, |key, hash, _| {
+        while met.next_if(|other| other[..] < *key).is_some() {}
+        if met.peek().is_none_or(|other| other[..] != *key) && time_of(family, key) >= counted_from {
+            found.add(time_of(family, key), hash, 0);
+        }
+        note(key, hash);
+        true
+    })?;
+    for (key, (replaced, hash)) in &undrained {
+        found.add(time_of(family, key), replaced.hash, 0);
+        note(key, *hash);
+    }
+    Ok(Some(seal.sums.minus(&found)))
+}
+
+/// The lost keys that overlap these.
+pub fn holes_in(rows: &Rows, family: Family, keys: &Bounds) -> Result<Vec<Bounds>, Error> {
+    let holes = Losses::noted_in(&rows.tables.db)?.into_iter().map(|span| family.bounds(&span));
+    Ok(holes.filter(|hole| hole.start < keys.end && keys.start < hole.end).collect())
+}

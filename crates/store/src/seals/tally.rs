@@ -1,0 +1,124 @@
+//! A drain's changes to the seals. It makes them in a copy, which is stored before its tables are adopted.
+
+use tessera_budget::Work;
+use tessera_model::{Position, Span};
+
+use super::Seals;
+use super::file::Stored;
+use super::stretches::Stretches;
+use super::sums::{Suffixes, hash_of, time_of};
+use crate::cell::Family;
+use crate::damage::Losses;
+use crate::rows::{Record, Replaced};
+use crate::tables::Tables;
+use crate::{Error, row_checksum};
+
+/// Searches for keys that are in order share their blocks.
+const SEARCHES_AT_ONCE: usize = 64;
+
+pub struct Draft {
+    stored: Stored,
+    lost: Vec<Span>,
+}
+
+impl Seals {
+    /// For the writes up to this batch. `None` if the seals have them already. No span may be replaced during the call, and no
+    /// stretch may be cut, joined or seeded until the draft is dropped.
+    pub fn draft(&self, tables: &Tables, position: Position) -> Result<Option<Draft>, Error> {
+        let (reach, lost) = (tables.reach()?, Losses::noted_in(&tables.db)?);
+        if self.ahead_until().is_some() {
+            return Ok(None);
+        }
+        let (counted_from, mut state) = (self.counted_from(), self.state.lock());
+        state.families[Family::Outcomes as usize].seals_mut().for_each(|seal| seal.sums.expire(counted_from));
+        let stored = Stored { position, reach, counted_from, families: state.families.clone() };
+        Ok(Some(Draft { stored, lost }))
+    }
+}
+
+impl Draft {
+    pub fn tally<'a>(&'a mut self, tables: &'a Tables, family: Family) -> Tally<'a> {
+        let stretches = &mut self.stored.families[family as usize];
+        let holed = stretches.marks(family, &self.lost);
+        let before = stretches[0].seal.as_ref().map(|seal| seal.suffixes).unwrap_or_default();
+        Tally { tables, family, stretches, holed, index: 0, before, wanted: vec![] }
+    }
+
+    pub fn store(&mut self, seals: &Seals, tables: &Tables) -> Result<(), Error> {
+        // A search may have met the rows of a later install.
+        self.stored.reach = tables.reach()?;
+        Ok(seals.store(tables, &self.stored)?)
+    }
+
+    /// Call it as the family's tables are adopted, so that no pass sees one without the other.
+    pub fn adopt(&mut self, seals: &Seals, family: Family) {
+        let drafted = std::mem::replace(&mut self.stored.families[family as usize], Stretches::new(false));
+        let mut state = seals.state.lock();
+        state.families[family as usize].take_seals(drafted);
+        state.has_changed = true;
+    }
+}
+
+/// Takes one family's records in key order.
+pub struct Tally<'a> {
+    tables: &'a Tables,
+    family: Family,
+    stretches: &'a mut Stretches,
+    holed: Vec<bool>,
+    /// Of the last record's stretch.
+    index: usize,
+    /// That stretch's, without this drain's keys.
+    before: Suffixes,
+    /// Keys of blind writes that may replace a row, each with its stretch.
+    wanted: Vec<(Vec<u8>, usize)>,
+}
+
+impl Tally<'_> {
+    #[inline]
+    pub fn add(&mut self, (key, stored): Record, replaced: Replaced) {
+        if *key >= *self.stretches.end(self.index) {
+            let is_next = self.index + 1 < self.stretches.len() && *key < *self.stretches.end(self.index + 1);
+            self.index = if is_next { self.index + 1 } else { self.stretches.index_of(key) };
+            self.before =
+                self.stretches[self.index].seal.as_ref().map(|seal| seal.suffixes).unwrap_or_default();
+        }
+        let Some(seal) = &mut self.stretches.get_mut(self.index).seal else { return };
+        let (family, suffix) = (self.family, Suffixes::of(self.family, key));
+        let mut bytes = 0;
+        if let Some(stored) = stored {
+            seal.suffixes.add(suffix);
+            // The size of a row that was met is unknown, and is taken to be the same.
+            bytes = if replaced.hash == 0 { (key.len() + stored.len()) as i64 } else { 0 };
+        }
+        seal.sums.add(time_of(family, key), hash_of(family, key, stored).wrapping_sub(replaced.hash), bytes);
+        if replaced.is_blind && self.before.may_hold(suffix) {
+            self.wanted.push((key.to_vec(), self.index));
+            if self.wanted.len() >= SEARCHES_AT_ONCE {
+                self.search();
+            }
+        }
+    }
+
+    pub fn finish(mut self) {
+        self.search();
+    }
+
+    /// A row that is lost or damaged leaves its stretch unsealed. The drain goes on, as it would without seals.
+    fn search(&mut self) {
+        let (tables, family, wanted) = (self.tables, self.family, std::mem::take(&mut self.wanted));
+        let keys = wanted.iter().map(|(key, _)| key);
+        let search = || tables.db.batched_multi_get_cf(tables.family(family), keys, true);
+        for ((key, index), found) in wanted.iter().zip(tables.budget.read(Work::Flush, search)) {
+            let seal = &mut self.stretches.get_mut(*index).seal;
+            match (found.as_ref().map(|found| found.as_deref()), seal.as_mut()) {
+                _ if self.holed[*index] => *seal = None,
+                (Ok(None), _) | (_, None) => {}
+                (Ok(Some(stored)), Some(seal)) if row_checksum::holds(key, stored) => {
+                    let (hash, bytes) = (hash_of(family, key, Some(stored)), key.len() + stored.len());
+                    seal.sums.add(time_of(family, key), hash.wrapping_neg(), -(bytes as i64));
+                }
+                _ => *seal = None,
+            }
+        }
+    }
+}

@@ -116,6 +116,10 @@ async fn relocate(cluster: &mut Cluster, range: &Range, from: &str, to: &str, fo
         let replicas = replica_names(map, map.range_of(start));
         replicas.iter().any(|name| name == to) && (from == to || replicas.iter().all(|name| name != from))
     };
+    if let [from @ Some(_), to @ Some(_)] = [from, to].map(|name| Some(cluster.map.member_named(name)?.id)) {
+        let change = map::Change::Move { range: id, from, to, reason: Reason::Operator };
+        crate::exposure::warn_of_change(&cluster.map, &change);
+    }
     let change = Change::Move(pb::MoveRange { range: id.0, from: from.into(), to: to.into(), for_merge });
     cluster.change(change, |map| under_way(map) || arrived(map)).await?;
     wait(cluster, |map| under_way(map).then(|| Pending::range(id))).await;
@@ -175,7 +179,7 @@ async fn merge(cluster: &mut Cluster, left: &Range) -> Result<RangeId> {
     Ok(right.id)
 }
 
-/// The moves that put `right` on the nodes of `left`, each within a zone where it can be.
+/// The moves that put `right` on the nodes of `left`, each within a zone or else a region, where it can be.
 /// All are checked before the first is made, so that a refusal changes nothing.
 fn reunion(map: &Map, left: &Range, right: &Range) -> Result<Vec<(NodeId, NodeId)>, Refusal> {
     let check = |change: map::Change| map.draft([&change]).1.remove(0);
@@ -186,10 +190,12 @@ fn reunion(map: &Map, left: &Range, right: &Range) -> Result<Vec<(NodeId, NodeId
     let only_in = |range: &Range, other: &Range| -> Vec<NodeId> {
         range.replicas().iter().copied().filter(|node| !other.replicas().contains(node)).collect()
     };
-    let zone = |node: NodeId| map.member(node).map(|member| &member.profile.zone);
+    let place = |node: NodeId| map.member(node).map(|it| (&it.profile.zone, it.profile.region()));
+    let distance = |from, to| place(from).zip(place(to)).map(|(from, to)| (from.1 != to.1, from.0 != to.0));
     let mut targets = only_in(left, right);
     let moves = only_in(right, left).into_iter().map(|from| {
-        let to = targets.remove(targets.iter().position(|&to| zone(to) == zone(from)).unwrap_or(0));
+        let to =
+            targets.remove((0..targets.len()).min_by_key(|&at| distance(from, targets[at])).unwrap_or(0));
         check(map::Change::Move { range: right.id, from: Some(from), to: Some(to), reason: Reason::Merge })?;
         Ok((from, to))
     });

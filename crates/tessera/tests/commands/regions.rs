@@ -54,6 +54,21 @@ fn if_lost_names_the_ranges_that_the_loss_then_stops() {
     assert!(outcomes.iter().all(|&count| count >= 2), "{outcomes:?}");
 }
 
+/// The low copy rate keeps most ranges at their first step until the region is lost.
+#[test]
+fn every_range_commits_when_a_region_is_lost_on_the_way_to_five_replicas() {
+    let dev = Dev::start("--nodes 6 --zones 6 --regions 3 --ranges 24");
+    dev.run("bench transfer --accounts 100000 --rate 100 --seconds 1").succeeds();
+    dev.run("settings --copy-rate 1MiB --replicas 5").succeeds();
+    let sizes = || Vec::from_iter(dev.ranges().iter().map(|it| it["replicas"].as_array().unwrap().len()));
+    eventually("a few have grown", || (sizes().iter().filter(|&&size| size > 3).count() > 4).then_some(()));
+    kill(&dev, &names_where(&dev, |_, zone| zone.starts_with("r2/")));
+    assert!(!sizes().contains(&4));
+    for range in dev.ranges().iter().filter(|range| range["system"] != true) {
+        dev.run(&format!("put {}0 1", range["start"].as_str().unwrap())).succeeds();
+    }
+}
+
 #[test]
 fn if_lost_takes_several_names_and_refuses_one_that_it_does_not_know() {
     let dev = Dev::start("--nodes 6 --zones 6 --regions 3 --ranges 4");

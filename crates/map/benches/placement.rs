@@ -65,7 +65,7 @@ fn measure_regions() {
     measure_on(found(), "five", |cluster| cluster.make(five.clone()));
     measure_on(Cluster::found(600, 9, 10_000, 3), "relabel", |cluster| {
         for member in Vec::from_iter(cluster.map.members().cloned()) {
-            let zone = format!("r{}/{}", member.id.0 % 9 / 3, member.profile.zone);
+            let zone = format!("r{}/{}", member.id.0 % 3, member.profile.zone);
             cluster.make(Change::Relabel(member.id, Labels { zone, ..member.profile.labels() }));
         }
     });

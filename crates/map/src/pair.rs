@@ -38,6 +38,7 @@ pub(crate) struct EncodedMove {
     to: Option<NodeId>,
     since: Epoch,
     reason: Reason,
+    #[serde(rename = "turned_back")]
     course: Course,
 }
 

@@ -44,8 +44,6 @@ pub(crate) enum Comparer {
 pub(crate) enum Asker {
     Operator(Ticket),
     Scrubber,
-    /// With its source, if it knows that. It does not wait for a slow voter once a majority has borne the source out.
-    Learner(Option<NodeId>),
     /// This node's replica, which is second-hand or in doubt. It does not wait for a slow voter once it is borne out.
     Secondhand,
     /// A chunk of a base that this node's replica has read. Like an answer, it does without voters that are absent.
@@ -115,9 +113,8 @@ impl Inquiry {
     /// Whether the page that the asker cares about is.
     fn is_borne_out(&self, context: &Context) -> bool {
         let page = match self.asker {
-            Asker::Learner(Some(source)) => self.pages.get(&source),
             Asker::Secondhand | Asker::Base => self.pages.get(&context.me),
-            Asker::Learner(None) | Asker::Operator(_) | Asker::Scrubber | Asker::Trial => None,
+            Asker::Operator(_) | Asker::Scrubber | Asker::Trial => None,
         };
         page.is_some() && self.bear_out(context, &|node| self.pages.get(&node) == page)
     }
@@ -182,9 +179,7 @@ impl Comparer {
         let range = context.map.range_of(&span.start.home()).clone();
         let span = within(span, &range.span);
         let begins = !span.is_empty()
-            && (range.replicas().contains(&context.me)
-                || matches!(asker, Asker::Learner(_))
-                || asker.is_own_replica())
+            && (range.replicas().contains(&context.me) || asker.is_own_replica())
             && replicas.get(range.id).is_current()
             && has_its_rows(context, replicas, &range);
         if begins {
@@ -395,7 +390,7 @@ impl Comparer {
         );
         match inquiry.asker {
             Asker::Operator(ticket) => context.output.comparisons.push((ticket, Some(comparison))),
-            Asker::Scrubber | Asker::Learner(_) | Asker::Secondhand | Asker::Base | Asker::Trial => {
+            Asker::Scrubber | Asker::Secondhand | Asker::Base | Asker::Trial => {
                 context.agenda.add(Task::Compared(inquiry.id(), Box::new(comparison)))
             }
         }

@@ -61,8 +61,6 @@ pub(crate) struct Scrubber {
 
 enum Page {
     Hot(Manner),
-    /// For a learner here, with its source if it knows that.
-    Copied(Option<NodeId>),
     /// Of this node's own rows, begun at this time: for the chunk of a base with this read, or else for their mark.
     Own(Instant, Option<ReadId>),
     Trial,
@@ -140,7 +138,6 @@ impl Scrubber {
     ) {
         let is_free = self.under_way.is_none() && comparer.is_idle();
         if !is_free
-            || self.vet_source(context, replicas, comparer)
             || self.vet(context, replicas, bases, comparer)
             || !context.disk_is_prompt()
             || context.scan_queue() > ScanQueue::Short
@@ -173,19 +170,6 @@ impl Scrubber {
     pub fn suspect(&mut self, context: &mut Context, key: Key) {
         self.suspect = Some(key);
         context.agenda.wake(context.now(), Timer::Scrub);
-    }
-
-    /// Returns whether it has begun a page that a move from before cluster version 9 waits for.
-    fn vet_source(&mut self, context: &mut Context, replicas: &Replicas, comparer: &mut Comparer) -> bool {
-        let moving = context.map.moving().filter_map(|range| replicas.find(range.id));
-        let mut waiting = Vec::from_iter(moving.filter_map(|replica| replica.unvetted_source(context)));
-        context.random.shuffle(&mut waiting);
-        self.under_way = waiting.into_iter().find_map(|(source, rest)| {
-            comparer
-                .begin_unasked(context, replicas, Asker::Learner(source), Manner::default(), &rest)
-                .then_some(Page::Copied(source))
-        });
-        self.under_way.is_some()
     }
 
     /// Returns whether it has begun a trial, or a page that a mark or a base waits for.
@@ -230,7 +214,7 @@ impl Scrubber {
         comparison: &Comparison,
     ) {
         let is_judged = comparison.findings.iter().any(|(_, finding)| *finding != Finding::Unchecked);
-        let mut dispute = dispute_over(id, comparison);
+        let dispute = dispute_over(id, comparison);
         let (event, next_at) = match self.under_way.take().expect("the comparer ends only what was begun") {
             Page::Hot(manner) => {
                 if !is_judged && !manner.insists {
@@ -240,19 +224,6 @@ impl Scrubber {
                     context.agenda.wake(*at, Timer::Scrub);
                 }
                 (Event::HotKeyCompared, context.now() + context.timing.hot_key_pause())
-            }
-            Page::Copied(source) => {
-                let may_be_source = |voter| source.is_none_or(|source| source == voter);
-                let findings =
-                    || comparison.findings.iter().filter(|it| may_be_source(it.0)).map(|(_, it)| it);
-                let is_sound = findings().all(|finding| *finding == Finding::Sound);
-                if is_sound {
-                    replicas.on_source_vetted(context, source, &comparison.span);
-                } else if findings().any(|finding| matches!(finding, Finding::Damaged(_))) {
-                    dispute.iter_mut().for_each(|dispute| _ = dispute.outvoted.insert(context.me));
-                }
-                let pause = if is_sound { Duration::ZERO } else { context.timing.fence };
-                (Event::PageCompared, context.now() + pause)
             }
             Page::Trial => return context.agenda.wake(context.now(), Timer::Scrub),
             Page::Own(began_at, chunk) => {

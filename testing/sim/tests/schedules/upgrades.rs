@@ -2,6 +2,7 @@
 
 use tessera_map::{Change, ClusterVersion, Refusal};
 use tessera_model::{Answer, Failure, Key, NodeId, Operation, Verdict};
+use tessera_protocol::report::Event;
 use tessera_sim::Versions;
 
 use super::*;
@@ -108,6 +109,36 @@ fn a_node_that_has_missed_the_migration_returns_at_a_new_address() {
         cluster.start(2);
         assert!(serves(&mut cluster, 2));
         assert_eq!(cluster.read(2, "k0"), "1,");
+        cluster.finish();
+    }
+}
+
+/// `V-old-learner-unmarked`. It has copied its leaver, and so has no mark, as no learner of an earlier release has.
+#[test]
+fn a_learner_of_a_move_from_before_the_migration_starts_second_hand() {
+    for (versions, is_old) in [(Versions::FromEight, true), (Versions::Previous, false)] {
+        let mut cluster = Script::with(Plan { versions, ..unattended_plan(&[&[1, 2, 3]]) });
+        let stays_a_learner = cluster.discard_messages(|parcel, message| {
+            parcel.from.0 == 4 && matches!(message, Message::RequestChanges(_))
+        });
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        assert!(serves(&mut cluster, 1));
+        let since = cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
+        assert_eq!(cluster.map().version_at(since).is_served(), !is_old);
+        cluster.commit(1, &["k0"]);
+        let is_secondhand = |cluster: &mut Script| cluster.report(4).ranges[0].is_secondhand;
+        assert!(cluster.count(Event::CopyInstalled) == 1 && !is_secondhand(&mut cluster));
+
+        cluster.kill(4);
+        let alone = cluster.isolate(&[4]);
+        cluster.start(4);
+        cluster.run_for(ms(100));
+        assert_eq!(is_secondhand(&mut cluster), is_old);
+        [alone, stays_a_learner].into_iter().for_each(|rule| cluster.lift(rule));
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        cluster.run_for(FORGETTING);
+        assert!(!is_secondhand(&mut cluster));
+        assert_eq!(cluster.read(4, "k0"), "1,");
         cluster.finish();
     }
 }

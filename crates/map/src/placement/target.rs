@@ -43,7 +43,8 @@ impl Ledger<'_> {
         // A replica in a crowded zone is better than none, but a drain can afford to wait.
         let could_fit = targets.iter().any(|account| crowding(account) == 0);
         targets.retain(|account| !range.aborted_moves.bars(account.id()));
-        let least = targets.iter().map(|account| crowding(account)).min();
+        let crowdings = || targets.iter().map(|account| crowding(account));
+        let least = crowdings().find(|&crowding| crowding == 0).or_else(|| crowdings().min());
         if least != Some(0) && !matches!(reason, Reason::LostDisk | Reason::NodeDown) {
             return Err(if could_fit { Obstacle::TurnedBack } else { Obstacle::ZoneDown });
         }

@@ -85,7 +85,7 @@ class Cluster:
         known = self.routing
         informants = (*random.sample(known.addresses, min(INFORMANTS, len(known.addresses))), *self._seeds)
         response = self._ask_for_map(informants, known.epoch, is_own, self._timeout)
-        if self.id in (None, f"{response.cluster:016x}") and (nearest := self._nearest(response, is_own)):
+        if self.id in (None, f"{response.cluster:016x}") and (nearest := self._nearest(response)):
             self._region = nearest.region
             informants = (nearest.client_address, *informants)
             response = self._ask_for_map(informants, known.epoch, is_own, self._timeout)
@@ -105,8 +105,8 @@ class Cluster:
         )
         return pb.RoutingResponse.FromString(call.run(time.monotonic() + timeout))
 
-    def _nearest(self, response: pb.RoutingResponse, is_own: bool) -> pb.NodeRoute | None:
-        """Of the landmarks."""
+    def _nearest(self, response: pb.RoutingResponse) -> pb.NodeRoute | None:
+        """Of the landmarks. The calls to the others stay open for a while, and must not hold up a fork."""
         answered: SimpleQueue[pb.NodeRoute] = SimpleQueue()
         patience = min(LANDMARK_PATIENCE, self._timeout)
 
@@ -114,7 +114,7 @@ class Cluster:
             # The client may have been closed meanwhile.
             with contextlib.suppress(Error, ValueError):
                 for _ in range(LANDMARK_CALLS):
-                    told = self._ask_for_map([node.client_address], 2**64 - 1, is_own, patience)
+                    told = self._ask_for_map([node.client_address], 2**64 - 1, is_own=True, timeout=patience)
                 if told.cluster == response.cluster:
                     answered.put(node)
 

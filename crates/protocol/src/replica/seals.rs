@@ -81,7 +81,7 @@ impl Replica {
 /// Proving.
 impl Replica {
     fn proofs(&mut self) -> impl Iterator<Item = &mut Proof> {
-        self.mark_gate.proof().into_iter().chain(self.opinions.proofs())
+        self.mark_gate.proof().into_iter().chain(self.opinions.proofs()).chain(&mut self.spared_rows)
     }
 
     /// Whether it needs the long way through its work, beyond the completions of its proofs.
@@ -101,10 +101,27 @@ impl Replica {
         }
         let (range, keys) = (self.group.id(), self.disputes.are_open().then(|| self.disputed_spans()));
         self.opinions.follow_disputes(keys, &self.group.range.span, self.executor.last_edit());
+        self.prove_spared_rows(context);
         self.proofs().for_each(|proof| proof.advance(context, range));
         for (asker, news) in self.opinions.take_news() {
             context.send(asker, self.group.address(news));
         }
+    }
+
+    /// W11: a copy seals the rows that it leaves as they were (W10), so those are proved while it comes in.
+    fn prove_spared_rows(&mut self, context: &Context) {
+        let Some(keys) = self.catch_up.copied_keys(&self.group) else { return self.spared_rows = None };
+        if self.spared_rows.is_none()
+            && self.resolved_rows(context).within(keys).any(|(span, _)| !span.is_empty())
+        {
+            self.spared_rows = Some(Proof::of([keys.clone(), keys.listing()], self.executor.last_edit()));
+        }
+    }
+
+    /// Its range may need the replica, so a slow proof is not waited out. W7 compares those rows anyway.
+    pub(super) fn awaits_proof_of_spared_rows(&self, context: &Context) -> bool {
+        self.spared_rows.as_ref().is_some_and(|proof| !proof.has_passed())
+            && self.catch_up.sealed_at().is_some_and(|at| context.now() - at < context.timing.request)
     }
 
     fn disputed_spans(&self) -> Vec<Span> {
@@ -139,7 +156,7 @@ impl Replica {
     /// The rows have changed under them, or one of them has failed.
     fn call_off_proofs(&mut self) {
         self.mark_gate.call_off();
-        self.opinions = SecondOpinions::default();
+        (self.opinions, self.spared_rows) = (SecondOpinions::default(), None);
     }
 }
 
@@ -148,12 +165,6 @@ impl Replica {
     /// The stretches of values and of listed outcomes that have failed a proof, as long as that convicts it.
     pub fn broken(&self) -> &[Span] {
         self.conviction.broken()
-    }
-
-    /// The same, with the homes of outcomes.
-    pub(super) fn broken_keys(&self) -> Vec<Span> {
-        let homes = |it: &Span| Span { start: it.start.home(), end: Span::only(&it.end.home()).end };
-        self.broken().iter().map(|it| if it.is_listing() { homes(it) } else { it.clone() }).collect()
     }
 
     /// Returns whether any of these stretches has keys of this replica.
@@ -167,6 +178,9 @@ impl Replica {
             self.save_conviction(context);
             self.secondhand.marked_at = context.now();
             self.vet_soon(context);
+        }
+        if self.spared_rows.is_some() {
+            self.catch_up.abandon_copy(context, &self.group);
         }
         self.call_off_proofs();
         self.catch_up.outgoing = Default::default();

@@ -24,8 +24,9 @@ pub struct RightCopies {
 impl RightCopies {
     pub fn beside(world: &World, account: &Key, wrong: MachineId) -> Self {
         let cell = Cell::Value(account.clone());
-        let sound =
-            world.machines.iter().filter(|it| it.id != wrong && it.disk.store.rows.contains_key(&cell));
+        let version = |it: &Machine| it.disk.store.rows.get(&cell).map(|row| row.version);
+        let others = world.machines.iter().filter(|it| it.id != wrong && version(it).is_some());
+        let sound = others.filter(|it| version(it) >= version(&world.machines[wrong]));
         let holders = sound.filter_map(|machine| Some((machine.node?, machine.id))).collect();
         Self { cell, holders, has_lost_one: false, were_silent: false }
     }

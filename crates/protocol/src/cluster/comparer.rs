@@ -180,7 +180,7 @@ impl Comparer {
         let span = within(span, &range.span);
         let begins = !span.is_empty()
             && (range.replicas().contains(&context.me) || asker.is_own_replica())
-            && replicas.get(range.id).is_current()
+            && replicas.find(range.id).is_some_and(|replica| replica.is_current())
             && has_its_rows(context, replicas, &range);
         if begins {
             self.size(context, asker, manner, range.id, span);

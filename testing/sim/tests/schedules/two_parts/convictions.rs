@@ -127,23 +127,25 @@ fn a_convicted_replica_without_a_current_fellow_stops_until_one_returns() {
 
 /// Its other stretches add up, but may have what was made of the wrong row.
 #[test]
-fn a_convicted_replica_gives_no_patch_and_marks_no_log() {
-    let mut cluster = funded(unattended(&RANGES));
-    credit(&mut cluster, (0..40).map(|number| format!("k0/b/{number:02}")));
-    cluster.start_backup(OPERATOR, ms(500));
-    cluster.run_for(FORGETTING * 3);
-    cluster.corrupt(1, PAYER, Some("90"));
-    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && is_evaluated(message));
-    cluster.begin_move(OPERATOR, 1, 1, 7);
-    cluster.run_until(|cluster| is_convicted(cluster, 1));
-    cluster.run_for(ms(50));
-    let (shipments, chunks) = (cluster.shipments(1), cluster.count(Event::ProofFailed));
-    let pieces = cluster.hold_messages(|parcel, message| {
-        parcel.from.0 == 1 && matches!(message, Message::Range(_, ToRange::Piece { .. }))
-    });
-    cluster.run_for(ms(3000));
-    assert!(cluster.held(pieces).is_empty() && cluster.count(Event::ProofFailed) == chunks);
-    assert!(cluster.shipments(1) <= shipments + 1);
+fn a_convicted_replica_gives_no_copy_and_marks_no_log() {
+    for wrong in 1..=3 {
+        let mut cluster = funded(unattended(&RANGES));
+        credit(&mut cluster, (0..40).map(|number| format!("k0/b/{number:02}")));
+        cluster.start_backup(OPERATOR, ms(500));
+        cluster.run_for(FORGETTING * 3);
+        cluster.corrupt(wrong, PAYER, Some("90"));
+        cluster.discard_messages(|parcel, message| parcel.to.0 <= 3 && is_evaluated(message));
+        cluster.begin_move(OPERATOR, 1, wrong, 7);
+        cluster.run_until(|cluster| is_convicted(cluster, wrong));
+        cluster.run_for(ms(50));
+        let (shipments, chunks) = (cluster.shipments(wrong), cluster.count(Event::ProofFailed));
+        let pieces = cluster.hold_messages(move |parcel, message| {
+            parcel.from.0 == wrong && matches!(message, Message::Range(_, ToRange::Piece { .. }))
+        });
+        cluster.run_for(ms(3000));
+        assert!(cluster.held(pieces).is_empty() && cluster.count(Event::ProofFailed) == chunks);
+        assert!(cluster.shipments(wrong) <= shipments + 1);
+    }
 }
 
 #[test]
@@ -177,15 +179,16 @@ fn a_conviction_outlasts_a_split() {
 #[test]
 fn a_copy_spares_no_row_of_a_stretch_that_does_not_add_up() {
     let mut cluster = with_90_alone();
-    cluster.kill(1);
+    cluster.discard_messages(|parcel, message| parcel.to.0 <= 3 && is_evaluated(message));
+    let absence = cluster.isolate(&[1]);
     cluster.start(2);
     cluster.run_for(FORGETTING * 5);
     cluster.propose(OPERATOR, Change::Split(Key::new("k0/az")));
     cluster.run_for(FORGETTING * 3);
-    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && is_evaluated(message));
-    cluster.start(1);
+    cluster.lift(absence);
     cluster.run_for(FORGETTING * 3);
     assert_balance(&cluster, &[1], PAYER, "10");
+    assert_eq!(cluster.count(Event::Outvoted), 0);
 }
 
 /// Only the wrong part of 1 reaches the coordinator. 3 returns once 1 has given way, and 2 then dies.

@@ -17,7 +17,7 @@ use clap::Parser;
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use tessera_budget::Work;
-use tessera_model::CopyId;
+use tessera_model::{CopyId, Span};
 use tessera_store::{Options, bytes_under};
 
 use crate::node::{Costs, Node};
@@ -96,12 +96,13 @@ fn main() {
     let micros = |time: Duration| each(time.as_secs_f64() * 1e6);
     println!("{:.0} transfers a second on each node", transfers / elapsed.as_secs_f64());
     println!(
-        "µs: cached loads {:.1}, other loads {:.1}, writing {:.1}, statements {:.1}, copies {:.1}",
+        "µs: cached loads {:.1}, other loads {:.1}, writing {:.1}, statements {:.1}, copies {:.1}, seals' upkeep {:.1}",
         micros(costs.cached_loads),
         micros(costs.loads),
         micros(costs.writing),
         micros(costs.statements),
-        micros(costs.copies)
+        micros(costs.copies),
+        micros(costs.upkeep)
     );
     println!("{:.3} loads took a search", each(costs.searches as f64));
     for (name, after) in [("at the end", at_end), ("once idle", Totals::of(&nodes))] {
@@ -121,6 +122,17 @@ fn main() {
         megabytes(peak_bytes)
     );
     println!("writes took {}; statements {}", spread(costs.write_times), spread(costs.statement_times));
+    prove_all(&nodes[0]);
+}
+
+fn prove_all(node: &Node) {
+    let (mut rest, mut cpu) = (vec![Span::data(), Span::data().listing()], Duration::ZERO);
+    while !rest.is_empty() {
+        let proof = timed(&mut cpu, || node.store.prove(rest).unwrap());
+        assert_eq!(proof.broken, [], "these stretches are broken");
+        rest = proof.rest;
+    }
+    println!("a node proved its {} stretches in {cpu:.1?}", node.store.seal_counts().unwrap().sealed);
 }
 
 fn keep_moving(nodes: &[Node; 2], accounts: &Accounts, args: &Args, running: &AtomicBool) -> Costs {

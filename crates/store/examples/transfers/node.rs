@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tessera_model::{CopyId, Key, Span, Timestamp};
+use tessera_model::{CellView, CopyId, Key, Row, Span, Timestamp, Value};
 use tessera_protocol::disk::{
-    BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit,
+    BulkWork, Completion, Met, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
 use tessera_store::{Options, Store};
 
@@ -33,6 +33,8 @@ pub struct Costs {
     pub writing: Duration,
     pub statements: Duration,
     pub copies: Duration,
+    /// Seeding and cutting stretches.
+    pub upkeep: Duration,
     /// The loads that memory could not answer.
     pub searches: usize,
     pub write_times: Vec<Duration>,
@@ -47,6 +49,7 @@ impl Costs {
         self.writing += other.writing;
         self.statements += other.statements;
         self.copies += other.copies;
+        self.upkeep += other.upkeep;
         self.searches += other.searches;
         self.write_times.extend(other.write_times);
         self.statement_times.extend(other.statement_times);
@@ -61,22 +64,24 @@ pub struct Node<'a> {
     id: u8,
     pub store: Store,
     accounts: &'a Accounts,
-    writing: Mutex<()>,
+    /// What the next write to each balance will have met. It is held while any batch is written.
+    balances: Mutex<Vec<Met>>,
 }
 
 impl<'a> Node<'a> {
     pub fn open(id: u8, folder: &Path, options: &Options, accounts: &'a Accounts) -> Self {
-        let node =
-            Self { id, store: Store::open(folder, options).unwrap(), accounts, writing: Mutex::default() };
+        let balances = vec![Met::UNKNOWN; RANGES * accounts.per_range() as usize].into();
+        let node = Self { id, store: Store::open(folder, options).unwrap(), accounts, balances };
         let (mut random, per_range) = (Rng::with_seed(id.into()), accounts.per_range());
         node.name_edges();
         for first in (0..per_range).step_by(OPENED_AT_ONCE as usize) {
             for start in node.ranges().map(|range| range as u64 * per_range) {
                 let opened = start + first..start + per_range.min(first + OPENED_AT_ONCE);
-                node.write(vec![StoreEdit::Write(accounts.opening(opened, &mut random))]);
+                node.write_transfers(vec![accounts.opening(opened, &mut random)], &mut Costs::default());
             }
         }
         node.store.flush().unwrap();
+        node.tend_seals();
         node
     }
 
@@ -88,28 +93,29 @@ impl<'a> Node<'a> {
             let ((write, writes), (flush, flushes)) = (mpsc::sync_channel(64), mpsc::sync_channel(1));
             let writer = spawn(scope, "writer", || self.keep_writing(writes));
             let reader = spawn(scope, "statements", || self.keep_reading(args, &running));
+            let sealer = spawn(scope, "seals", || self.keep_sealing(&running));
             spawn(scope, "checkpoints", move || flushes.iter().for_each(|()| self.store.flush().unwrap()));
             for turn in 1..=args.seconds * TURNS_PER_SECOND / args.scale {
                 let due = TURN * turn as u32;
                 thread::sleep(due.saturating_sub(began.elapsed()));
-                let (edits, mut loads) = timed(&mut costs.drawing, || {
+                let (transfers, mut loads) = timed(&mut costs.drawing, || {
                     let draw = |_| self.accounts.transfer(&mut random, self.id, START + due);
                     let transfers: Vec<_> = (0..args.rate / TURNS_PER_SECOND).map(draw).collect();
                     let cells = transfers.iter().flat_map(|writes| writes.iter().take(3));
                     let loads = (0..).map(ReadId).zip(cells.map(|write| write.cell.to_cell())).collect();
-                    (transfers.into_iter().map(StoreEdit::Write).collect(), loads)
+                    (transfers, loads)
                 });
                 timed(&mut costs.cached_loads, || self.store.load_now(&mut loads));
                 costs.searches += loads.len();
                 timed(&mut costs.loads, || self.store.read(ReadWork::Load(loads)).unwrap());
-                write.send(edits).unwrap();
+                write.send(transfers).unwrap();
                 if turn % turns_per_checkpoint == 0 {
                     flush.try_send(()).ok();
                 }
             }
             drop((write, flush));
             running.store(false, Relaxed);
-            [writer, reader].into_iter().for_each(|thread| costs.add(thread.join().unwrap()));
+            [writer, reader, sealer].into_iter().for_each(|thread| costs.add(thread.join().unwrap()));
         });
         costs
     }
@@ -134,20 +140,30 @@ impl<'a> Node<'a> {
             next = cursor.map(Some);
         }
         receiver.store.bulk(BulkWork::Seal(copy)).unwrap();
-        receiver.write(vec![StoreEdit::Install(copy, span.clone())]);
+        receiver.replace(range, StoreEdit::Install(copy, span.clone()));
         self.accounts.set_holder(range, receiver.id);
-        self.write(vec![StoreEdit::Clear(span)]);
+        self.replace(range, StoreEdit::Clear(span));
         [self, receiver].into_iter().for_each(Self::name_edges);
     }
 
-    fn keep_writing(&self, turns: Receiver<Vec<StoreEdit>>) -> Costs {
+    pub fn tend_seals(&self) {
+        assert_eq!(self.store.tend_seals(|| true).unwrap(), [], "these stretches are broken");
+    }
+
+    fn keep_sealing(&self, running: &AtomicBool) -> Costs {
         let mut costs = Costs::default();
-        for mut edits in &turns {
-            edits.extend(turns.try_iter().take(64).flatten());
-            let began = Instant::now();
-            let written = timed(&mut costs.writing, || self.write(edits));
-            costs.write_times.push(began.elapsed());
-            timed(&mut costs.drawing, || drop(written));
+        while running.load(Relaxed) {
+            thread::sleep(Duration::from_secs(1));
+            timed(&mut costs.upkeep, || self.tend_seals());
+        }
+        costs
+    }
+
+    fn keep_writing(&self, turns: Receiver<Vec<Writes>>) -> Costs {
+        let mut costs = Costs::default();
+        for mut transfers in &turns {
+            transfers.extend(turns.try_iter().take(64).flatten());
+            self.write_transfers(transfers, &mut costs);
         }
         costs
     }
@@ -173,8 +189,36 @@ impl<'a> Node<'a> {
         costs
     }
 
+    /// As in a node, each has met its balances and no outcome, and writes its ledger rows blindly.
+    fn write_transfers(&self, transfers: Vec<Writes>, costs: &mut Costs) {
+        let mut balances = self.balances.lock();
+        let with_met = |writes: Writes| {
+            let met = writes.iter().map(|write| match self.accounts.number_of(write.cell) {
+                Some(number) => {
+                    let row =
+                        write.value.map(|value| Row { value: Value::new(value), version: write.version });
+                    std::mem::replace(&mut balances[number], Met::of(write.cell, row.as_ref()))
+                }
+                None if matches!(write.cell, CellView::Outcome(..)) => Met::of(write.cell, None),
+                None => Met::UNKNOWN,
+            });
+            let met = met.collect();
+            StoreEdit::Rewrite(writes, met)
+        };
+        let edits = timed(&mut costs.drawing, || transfers.into_iter().map(with_met).collect());
+        let began = Instant::now();
+        let written = timed(&mut costs.writing, || self.write(edits));
+        costs.write_times.push(began.elapsed());
+        timed(&mut costs.drawing, || drop(written));
+    }
+
+    fn replace(&self, range: usize, edit: StoreEdit) {
+        let (mut balances, count) = (self.balances.lock(), self.accounts.per_range() as usize);
+        balances[range * count..][..count].fill(Met::UNKNOWN);
+        self.write(vec![edit]);
+    }
+
     fn write(&self, edits: Vec<StoreEdit>) -> [StoreBatch; 1] {
-        let _writing = self.writing.lock();
         let batches = [StoreBatch { position: self.store.applied_position().next(), edits }];
         self.store.write(&batches).unwrap();
         batches

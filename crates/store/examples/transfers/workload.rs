@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use fastrand::Rng;
 use tessera_model::{
-    AttemptId, Cell, IncarnationId, Key, NodeId, RequestId, Span, Timestamp, Uuid, Value, Version,
+    AttemptId, Cell, CellView, IncarnationId, Key, NodeId, RequestId, Span, Timestamp, Uuid, Value, Version,
 };
 use tessera_protocol::disk::Writes;
 
@@ -79,6 +79,13 @@ impl Accounts {
             cells.push((Cell::Value(key), Some(Value::new(value))));
         }
         Writes::of(version(random, now), cells)
+    }
+
+    /// Whose balance this is.
+    pub fn number_of(&self, cell: CellView) -> Option<usize> {
+        let CellView::Value(key) = cell else { return None };
+        let number: u64 = str::from_utf8(key.strip_prefix(b"acct/")?).ok()?.parse().ok()?;
+        Some((number * self.count).div_ceil(NUMBERS) as usize)
     }
 
     fn key(&self, account: u64) -> Key {

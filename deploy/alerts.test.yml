@@ -314,6 +314,32 @@ tests:
           - exp_labels: {job: tessera, instance: n1, condition: damaged, severity: page}
             exp_annotations: {summary: "2 replicas on n1 have lost rows, and still have no copy"}
 
+  - name: a failed proof is told of for an hour, and seals that stay broken or missing are told of later
+    interval: 1m
+    input_series:
+      - {series: 'tessera_proofs_failed_total{job="tessera", instance="n1"}', values: 1x400}
+      - {series: 'tessera_stretches{job="tessera", instance="n1", state="broken"}', values: 1x400}
+      - {series: 'tessera_stretches{job="tessera", instance="n1", state="unsealed"}', values: 1x400}
+    alert_rule_test:
+      - alertname: TesseraProofFailed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 found rows that do not match their seals"}
+      - {alertname: TesseraProofFailed, eval_time: 70m}
+      - {alertname: TesseraSealsBroken, eval_time: 5m}
+      - alertname: TesseraSealsBroken
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, state: broken, severity: page}
+            exp_annotations: {summary: "n1 still has rows that do not match their seals"}
+      - {alertname: TesseraRowsUnsealed, eval_time: 5h}
+      - alertname: TesseraRowsUnsealed
+        eval_time: 6h5m
+        exp_alerts:
+          - exp_labels: {job: tessera, instance: n1, state: unsealed, severity: ticket}
+            exp_annotations: {summary: "n1 has had rows without a seal for six hours"}
+
   - name: a disk that is set aside before the first scrape is told of for an hour
     interval: 1m
     input_series:

@@ -198,6 +198,23 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damage in its store, and has repaired it"
+      - alert: TesseraProofFailed
+        expr: tessera_proofs_failed_total > 0 unless tessera_proofs_failed_total == tessera_proofs_failed_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found rows that do not match their seals"
+      - alert: TesseraSealsBroken
+        expr: tessera_stretches{state="broken"} > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} still has rows that do not match their seals"
+      - alert: TesseraRowsUnsealed
+        expr: tessera_stretches{state="unsealed"} > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has had rows without a seal for six hours"
       - alert: TesseraReplicasDamaged
         expr: tessera_replicas{condition="damaged"} > 0
         for: 15m

@@ -72,7 +72,12 @@ def check_refusals(cluster: Cluster, old: Path) -> None:
 
 def check_logs(cluster: Cluster) -> None:
     for name in NAMES:
-        for sign in ["panicked", "cannot be trusted", "no message that this version understands"]:
+        for sign in [
+            "panicked",
+            "cannot be trusted",
+            "no message that this version understands",
+            "not add up",
+        ]:
             if sign in cluster.log(name):
                 sys.exit(f"the log of {name} says: {sign}")
 

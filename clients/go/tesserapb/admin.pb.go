@@ -5501,6 +5501,126 @@ func (x *ListedOutcome) GetRecord() []byte {
 	return nil
 }
 
+type ProveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRequest) Reset() {
+	*x = ProveRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRequest) ProtoMessage() {}
+
+func (x *ProveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
+func (*ProveRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *ProveRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ProveRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ProveRequest) GetRepair() bool {
+	if x != nil {
+		return x.Repair
+	}
+	return false
+}
+
+type ProveResponse struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	End           []byte                   `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	Broken        []*ProveResponse_Stretch `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`
+	Unsealed      uint64                   `protobuf:"varint,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResponse) Reset() {
+	*x = ProveResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResponse) ProtoMessage() {}
+
+func (x *ProveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
+func (*ProveResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *ProveResponse) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetBroken() []*ProveResponse_Stretch {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetUnsealed() uint64 {
+	if x != nil {
+		return x.Unsealed
+	}
+	return 0
+}
+
 type ComparedReplica struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Node            uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -5514,7 +5634,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5646,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5539,7 +5659,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -5587,7 +5707,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5599,7 +5719,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5639,7 +5759,7 @@ type RequestTrace_Span struct {
 
 func (x *RequestTrace_Span) Reset() {
 	*x = RequestTrace_Span{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5651,7 +5771,7 @@ func (x *RequestTrace_Span) String() string {
 func (*RequestTrace_Span) ProtoMessage() {}
 
 func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5692,7 +5812,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5704,7 +5824,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5753,7 +5873,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5765,7 +5885,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5807,6 +5927,58 @@ func (x *RequestTrace_Event) GetRange() uint64 {
 		return *x.Range
 	}
 	return 0
+}
+
+type ProveResponse_Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResponse_Stretch) Reset() {
+	*x = ProveResponse_Stretch{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResponse_Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResponse_Stretch) ProtoMessage() {}
+
+func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResponse_Stretch.ProtoReflect.Descriptor instead.
+func (*ProveResponse_Stretch) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76, 0}
+}
+
+func (x *ProveResponse_Stretch) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ProveResponse_Stretch) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 var File_tessera_v1_admin_proto protoreflect.FileDescriptor
@@ -6259,7 +6431,18 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rListedOutcome\x12\x19\n" +
 	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"\xe5\x01\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"N\n" +
+	"\fProveRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
+	"\x06repair\x18\x03 \x01(\bR\x06repair\"\xab\x01\n" +
+	"\rProveResponse\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\fR\x03end\x129\n" +
+	"\x06broken\x18\x02 \x03(\v2!.tessera.v1.ProveResponse.StretchR\x06broken\x12\x1a\n" +
+	"\bunsealed\x18\x03 \x01(\x04R\bunsealed\x1a1\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xe5\x01\n" +
 	"\x0fComparedReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
 	"\afinding\x18\x02 \x01(\x0e2\x13.tessera.v1.FindingR\afinding\x12)\n" +
@@ -6294,7 +6477,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\x98\v\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xd6\v\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -6308,7 +6491,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06Change\x12\x19.tessera.v1.ChangeRequest\x1a\x1a.tessera.v1.ChangeResponse\x12B\n" +
 	"\aConfirm\x12\x1a.tessera.v1.ConfirmRequest\x1a\x1b.tessera.v1.ConfirmResponse\x12E\n" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
-	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12Q\n" +
+	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12<\n" +
+	"\x05Prove\x12\x18.tessera.v1.ProveRequest\x1a\x19.tessera.v1.ProveResponse\x12Q\n" +
 	"\fListOutcomes\x12\x1f.tessera.v1.ListOutcomesRequest\x1a .tessera.v1.ListOutcomesResponse\x12Q\n" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
 	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12K\n" +
@@ -6337,106 +6521,109 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_tessera_v1_admin_proto_goTypes = []any{
-	(DisputeState)(0),            // 0: tessera.v1.DisputeState
-	(Condition)(0),               // 1: tessera.v1.Condition
-	(Measure)(0),                 // 2: tessera.v1.Measure
-	(Finding)(0),                 // 3: tessera.v1.Finding
-	(*TunnelRequest)(nil),        // 4: tessera.v1.TunnelRequest
-	(*TunnelResponse)(nil),       // 5: tessera.v1.TunnelResponse
-	(*Profile)(nil),              // 6: tessera.v1.Profile
-	(*IdentifyRequest)(nil),      // 7: tessera.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),     // 8: tessera.v1.IdentifyResponse
-	(*FoundRequest)(nil),         // 9: tessera.v1.FoundRequest
-	(*FoundResponse)(nil),        // 10: tessera.v1.FoundResponse
-	(*RoutingRequest)(nil),       // 11: tessera.v1.RoutingRequest
-	(*RoutingResponse)(nil),      // 12: tessera.v1.RoutingResponse
-	(*NodeRoute)(nil),            // 13: tessera.v1.NodeRoute
-	(*RangeRoute)(nil),           // 14: tessera.v1.RangeRoute
-	(*StatusRequest)(nil),        // 15: tessera.v1.StatusRequest
-	(*StatusResponse)(nil),       // 16: tessera.v1.StatusResponse
-	(*ReportRequest)(nil),        // 17: tessera.v1.ReportRequest
-	(*ReportResponse)(nil),       // 18: tessera.v1.ReportResponse
-	(*HotKey)(nil),               // 19: tessera.v1.HotKey
-	(*ArchiveReport)(nil),        // 20: tessera.v1.ArchiveReport
-	(*ArchivedSpan)(nil),         // 21: tessera.v1.ArchivedSpan
-	(*Base)(nil),                 // 22: tessera.v1.Base
-	(*QuietPeer)(nil),            // 23: tessera.v1.QuietPeer
-	(*RangeReport)(nil),          // 24: tessera.v1.RangeReport
-	(*DisputedRow)(nil),          // 25: tessera.v1.DisputedRow
-	(*Dispute)(nil),              // 26: tessera.v1.Dispute
-	(*CopyProgress)(nil),         // 27: tessera.v1.CopyProgress
-	(*StuckRequest)(nil),         // 28: tessera.v1.StuckRequest
-	(*StuckResponse)(nil),        // 29: tessera.v1.StuckResponse
-	(*StuckAttempt)(nil),         // 30: tessera.v1.StuckAttempt
-	(*TraceRequest)(nil),         // 31: tessera.v1.TraceRequest
-	(*TraceResponse)(nil),        // 32: tessera.v1.TraceResponse
-	(*RequestTrace)(nil),         // 33: tessera.v1.RequestTrace
-	(*TimeSpent)(nil),            // 34: tessera.v1.TimeSpent
-	(*WaitsRequest)(nil),         // 35: tessera.v1.WaitsRequest
-	(*WaitsResponse)(nil),        // 36: tessera.v1.WaitsResponse
-	(*TopRequest)(nil),           // 37: tessera.v1.TopRequest
-	(*TopResponse)(nil),          // 38: tessera.v1.TopResponse
-	(*Usage)(nil),                // 39: tessera.v1.Usage
-	(*TopEntry)(nil),             // 40: tessera.v1.TopEntry
-	(*ChangeRequest)(nil),        // 41: tessera.v1.ChangeRequest
-	(*Archive)(nil),              // 42: tessera.v1.Archive
-	(*StopBackup)(nil),           // 43: tessera.v1.StopBackup
-	(*PurgeRequest)(nil),         // 44: tessera.v1.PurgeRequest
-	(*PurgeResponse)(nil),        // 45: tessera.v1.PurgeResponse
-	(*ProbeArchiveRequest)(nil),  // 46: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil), // 47: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),        // 48: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),       // 49: tessera.v1.CutNowResponse
-	(*ConfirmCutRequest)(nil),    // 50: tessera.v1.ConfirmCutRequest
-	(*ConfirmCutResponse)(nil),   // 51: tessera.v1.ConfirmCutResponse
-	(*FindWritesRequest)(nil),    // 52: tessera.v1.FindWritesRequest
-	(*FindWritesResponse)(nil),   // 53: tessera.v1.FindWritesResponse
-	(*Region)(nil),               // 54: tessera.v1.Region
-	(*WriteBaseRequest)(nil),     // 55: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),    // 56: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),          // 57: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),          // 58: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),         // 59: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),       // 60: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),      // 61: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),      // 62: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),             // 63: tessera.v1.KeptRows
-	(*TrustedLife)(nil),          // 64: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),         // 65: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),              // 66: tessera.v1.Orphans
-	(*OverruleResponse)(nil),     // 67: tessera.v1.OverruleResponse
-	(*Finalize)(nil),             // 68: tessera.v1.Finalize
-	(*MoveRange)(nil),            // 69: tessera.v1.MoveRange
-	(*CancelMove)(nil),           // 70: tessera.v1.CancelMove
-	(*MergeRanges)(nil),          // 71: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),       // 72: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),       // 73: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),       // 74: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),      // 75: tessera.v1.CompareResponse
-	(*ListOutcomesRequest)(nil),  // 76: tessera.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil), // 77: tessera.v1.ListOutcomesResponse
-	(*ListedOutcome)(nil),        // 78: tessera.v1.ListedOutcome
-	(*ComparedReplica)(nil),      // 79: tessera.v1.ComparedReplica
-	nil,                          // 80: tessera.v1.ReportResponse.CountersEntry
-	nil,                          // 81: tessera.v1.ReportResponse.AnswersEntry
-	nil,                          // 82: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),      // 83: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Span)(nil),    // 84: tessera.v1.RequestTrace.Span
-	(*RequestTrace_Attempt)(nil), // 85: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),   // 86: tessera.v1.RequestTrace.Event
+	(DisputeState)(0),             // 0: tessera.v1.DisputeState
+	(Condition)(0),                // 1: tessera.v1.Condition
+	(Measure)(0),                  // 2: tessera.v1.Measure
+	(Finding)(0),                  // 3: tessera.v1.Finding
+	(*TunnelRequest)(nil),         // 4: tessera.v1.TunnelRequest
+	(*TunnelResponse)(nil),        // 5: tessera.v1.TunnelResponse
+	(*Profile)(nil),               // 6: tessera.v1.Profile
+	(*IdentifyRequest)(nil),       // 7: tessera.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 8: tessera.v1.IdentifyResponse
+	(*FoundRequest)(nil),          // 9: tessera.v1.FoundRequest
+	(*FoundResponse)(nil),         // 10: tessera.v1.FoundResponse
+	(*RoutingRequest)(nil),        // 11: tessera.v1.RoutingRequest
+	(*RoutingResponse)(nil),       // 12: tessera.v1.RoutingResponse
+	(*NodeRoute)(nil),             // 13: tessera.v1.NodeRoute
+	(*RangeRoute)(nil),            // 14: tessera.v1.RangeRoute
+	(*StatusRequest)(nil),         // 15: tessera.v1.StatusRequest
+	(*StatusResponse)(nil),        // 16: tessera.v1.StatusResponse
+	(*ReportRequest)(nil),         // 17: tessera.v1.ReportRequest
+	(*ReportResponse)(nil),        // 18: tessera.v1.ReportResponse
+	(*HotKey)(nil),                // 19: tessera.v1.HotKey
+	(*ArchiveReport)(nil),         // 20: tessera.v1.ArchiveReport
+	(*ArchivedSpan)(nil),          // 21: tessera.v1.ArchivedSpan
+	(*Base)(nil),                  // 22: tessera.v1.Base
+	(*QuietPeer)(nil),             // 23: tessera.v1.QuietPeer
+	(*RangeReport)(nil),           // 24: tessera.v1.RangeReport
+	(*DisputedRow)(nil),           // 25: tessera.v1.DisputedRow
+	(*Dispute)(nil),               // 26: tessera.v1.Dispute
+	(*CopyProgress)(nil),          // 27: tessera.v1.CopyProgress
+	(*StuckRequest)(nil),          // 28: tessera.v1.StuckRequest
+	(*StuckResponse)(nil),         // 29: tessera.v1.StuckResponse
+	(*StuckAttempt)(nil),          // 30: tessera.v1.StuckAttempt
+	(*TraceRequest)(nil),          // 31: tessera.v1.TraceRequest
+	(*TraceResponse)(nil),         // 32: tessera.v1.TraceResponse
+	(*RequestTrace)(nil),          // 33: tessera.v1.RequestTrace
+	(*TimeSpent)(nil),             // 34: tessera.v1.TimeSpent
+	(*WaitsRequest)(nil),          // 35: tessera.v1.WaitsRequest
+	(*WaitsResponse)(nil),         // 36: tessera.v1.WaitsResponse
+	(*TopRequest)(nil),            // 37: tessera.v1.TopRequest
+	(*TopResponse)(nil),           // 38: tessera.v1.TopResponse
+	(*Usage)(nil),                 // 39: tessera.v1.Usage
+	(*TopEntry)(nil),              // 40: tessera.v1.TopEntry
+	(*ChangeRequest)(nil),         // 41: tessera.v1.ChangeRequest
+	(*Archive)(nil),               // 42: tessera.v1.Archive
+	(*StopBackup)(nil),            // 43: tessera.v1.StopBackup
+	(*PurgeRequest)(nil),          // 44: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),         // 45: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),   // 46: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil),  // 47: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),         // 48: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),        // 49: tessera.v1.CutNowResponse
+	(*ConfirmCutRequest)(nil),     // 50: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),    // 51: tessera.v1.ConfirmCutResponse
+	(*FindWritesRequest)(nil),     // 52: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),    // 53: tessera.v1.FindWritesResponse
+	(*Region)(nil),                // 54: tessera.v1.Region
+	(*WriteBaseRequest)(nil),      // 55: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),     // 56: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),           // 57: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),           // 58: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),          // 59: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),        // 60: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),       // 61: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),       // 62: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),              // 63: tessera.v1.KeptRows
+	(*TrustedLife)(nil),           // 64: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),          // 65: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),               // 66: tessera.v1.Orphans
+	(*OverruleResponse)(nil),      // 67: tessera.v1.OverruleResponse
+	(*Finalize)(nil),              // 68: tessera.v1.Finalize
+	(*MoveRange)(nil),             // 69: tessera.v1.MoveRange
+	(*CancelMove)(nil),            // 70: tessera.v1.CancelMove
+	(*MergeRanges)(nil),           // 71: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),        // 72: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),        // 73: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),        // 74: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),       // 75: tessera.v1.CompareResponse
+	(*ListOutcomesRequest)(nil),   // 76: tessera.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),  // 77: tessera.v1.ListOutcomesResponse
+	(*ListedOutcome)(nil),         // 78: tessera.v1.ListedOutcome
+	(*ProveRequest)(nil),          // 79: tessera.v1.ProveRequest
+	(*ProveResponse)(nil),         // 80: tessera.v1.ProveResponse
+	(*ComparedReplica)(nil),       // 81: tessera.v1.ComparedReplica
+	nil,                           // 82: tessera.v1.ReportResponse.CountersEntry
+	nil,                           // 83: tessera.v1.ReportResponse.AnswersEntry
+	nil,                           // 84: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),       // 85: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),     // 86: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil),  // 87: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),    // 88: tessera.v1.RequestTrace.Event
+	(*ProveResponse_Stretch)(nil), // 89: tessera.v1.ProveResponse.Stretch
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	13, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	14, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	80, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	82, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	23, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	24, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	81, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	83, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	20, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	82, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	84, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	19, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	21, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	22, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -6446,11 +6633,11 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	25, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
 	0,  // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	30, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	83, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	85, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	33, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	34, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	85, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	84, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	87, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	86, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
 	34, // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	34, // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
 	2,  // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
@@ -6476,59 +6663,62 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	65, // 45: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
 	64, // 46: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
 	63, // 47: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	79, // 48: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	81, // 48: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
 	78, // 49: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
-	3,  // 50: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	86, // 51: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	7,  // 52: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	9,  // 53: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	11, // 54: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	15, // 55: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	17, // 56: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	28, // 57: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	31, // 58: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	35, // 59: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	37, // 60: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
-	41, // 61: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	60, // 62: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	62, // 63: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	74, // 64: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	76, // 65: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
-	46, // 66: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	48, // 67: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	50, // 68: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	52, // 69: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	55, // 70: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	57, // 71: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	44, // 72: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	4,  // 73: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	8,  // 74: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	10, // 75: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	12, // 76: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	16, // 77: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	18, // 78: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	29, // 79: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	32, // 80: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	36, // 81: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	38, // 82: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	73, // 83: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	61, // 84: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	67, // 85: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	75, // 86: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	77, // 87: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
-	47, // 88: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	49, // 89: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	51, // 90: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	53, // 91: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	56, // 92: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	59, // 93: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	45, // 94: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	5,  // 95: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	74, // [74:96] is the sub-list for method output_type
-	52, // [52:74] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	89, // 50: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
+	3,  // 51: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	88, // 52: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	7,  // 53: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	9,  // 54: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	11, // 55: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	15, // 56: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	17, // 57: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	28, // 58: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	31, // 59: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	35, // 60: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	37, // 61: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
+	41, // 62: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	60, // 63: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	62, // 64: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	74, // 65: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	79, // 66: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
+	76, // 67: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	46, // 68: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	48, // 69: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	50, // 70: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	52, // 71: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	55, // 72: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	57, // 73: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	44, // 74: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	4,  // 75: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	8,  // 76: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	10, // 77: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	12, // 78: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	16, // 79: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	18, // 80: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	29, // 81: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	32, // 82: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	36, // 83: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	38, // 84: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	73, // 85: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	61, // 86: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	67, // 87: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	75, // 88: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	80, // 89: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
+	77, // 90: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	47, // 91: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	49, // 92: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	51, // 93: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	53, // 94: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	56, // 95: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	59, // 96: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	45, // 97: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	5,  // 98: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	76, // [76:99] is the sub-list for method output_type
+	53, // [53:76] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -6574,15 +6764,15 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_KeepRows)(nil),
 	}
 	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[75].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[82].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[77].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   83,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

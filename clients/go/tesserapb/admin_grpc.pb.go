@@ -32,6 +32,7 @@ const (
 	Admin_Confirm_FullMethodName      = "/tessera.v1.Admin/Confirm"
 	Admin_Overrule_FullMethodName     = "/tessera.v1.Admin/Overrule"
 	Admin_Compare_FullMethodName      = "/tessera.v1.Admin/Compare"
+	Admin_Prove_FullMethodName        = "/tessera.v1.Admin/Prove"
 	Admin_ListOutcomes_FullMethodName = "/tessera.v1.Admin/ListOutcomes"
 	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
 	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
@@ -59,6 +60,7 @@ type AdminClient interface {
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*CompareResponse, error)
+	Prove(ctx context.Context, in *ProveRequest, opts ...grpc.CallOption) (*ProveResponse, error)
 	ListOutcomes(ctx context.Context, in *ListOutcomesRequest, opts ...grpc.CallOption) (*ListOutcomesResponse, error)
 	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
 	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
@@ -207,6 +209,16 @@ func (c *adminClient) Compare(ctx context.Context, in *CompareRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) Prove(ctx context.Context, in *ProveRequest, opts ...grpc.CallOption) (*ProveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProveResponse)
+	err := c.cc.Invoke(ctx, Admin_Prove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListOutcomes(ctx context.Context, in *ListOutcomesRequest, opts ...grpc.CallOption) (*ListOutcomesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListOutcomesResponse)
@@ -304,6 +316,7 @@ type AdminServer interface {
 	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+	Prove(context.Context, *ProveRequest) (*ProveResponse, error)
 	ListOutcomes(context.Context, *ListOutcomesRequest) (*ListOutcomesResponse, error)
 	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
 	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
@@ -360,6 +373,9 @@ func (UnimplementedAdminServer) Overrule(context.Context, *OverruleRequest) (*Ov
 }
 func (UnimplementedAdminServer) Compare(context.Context, *CompareRequest) (*CompareResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Compare not implemented")
+}
+func (UnimplementedAdminServer) Prove(context.Context, *ProveRequest) (*ProveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Prove not implemented")
 }
 func (UnimplementedAdminServer) ListOutcomes(context.Context, *ListOutcomesRequest) (*ListOutcomesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOutcomes not implemented")
@@ -640,6 +656,24 @@ func _Admin_Compare_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Prove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Prove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Prove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Prove(ctx, req.(*ProveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListOutcomesRequest)
 	if err := dec(in); err != nil {
@@ -842,6 +876,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Compare",
 			Handler:    _Admin_Compare_Handler,
+		},
+		{
+			MethodName: "Prove",
+			Handler:    _Admin_Prove_Handler,
 		},
 		{
 			MethodName: "ListOutcomes",

@@ -337,6 +337,9 @@ fn runtime(out: &mut Exposition, meters: &Meters) {
         .value(background.budget.bytes_to_free);
     out.gauge("tessera_table_index_bytes", "Memory that the tables' indexes and filters take.")
         .value(background.index_bytes);
+    let seals = background.seals;
+    out.gauge("tessera_stretches", "Stretches of keys, by the state of their seals.")
+        .by("state", [("sealed", seals.sealed), ("unsealed", seals.unsealed), ("broken", seals.broken)]);
     out.counter("tessera_log_lines_lost_total", "Lines that the log's reader did not take.")
         .value(LogWriter::lost_lines());
     if let Some((open, limit)) = process::files() {

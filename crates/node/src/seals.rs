@@ -3,15 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::Scope;
+use std::time::{Duration, Instant};
 
 use tessera_model::Span;
 use tessera_protocol::disk::Completion;
-use tessera_store::Store;
+use tessera_store::{Proof, Store};
+use tokio::sync::oneshot;
 
 use crate::error::Fault;
-use crate::inbox::Inbox;
+use crate::inbox::{Command, Inbox};
 use crate::workers::Workers;
-use crate::{Meter, Meters};
+use crate::{Handle, Meter, Meters, NotRunning};
+
+/// One step of an operator's proof begins no more stretches after so long.
+const PROOF_TIME: Duration = Duration::from_millis(200);
 
 /// Seeds and cuts stretches. Once it is dropped, that ends after the present step.
 pub struct Upkeep<'scope, 'env> {
@@ -69,4 +74,38 @@ pub fn raise_alarm(broken: &[Span], meters: &Meters) {
              this machine's memory and disk"
         );
     }
+}
+
+impl Handle {
+    /// Proves the first stretches of a span of values or a listing, for an operator. The replicas hear of a failure only if
+    /// it `convicts` them.
+    pub async fn prove(
+        &self,
+        span: Span,
+        convicts: bool,
+    ) -> Result<Result<Proof, tessera_store::Error>, NotRunning> {
+        let work = |sender: oneshot::Sender<_>| {
+            Command::Purge(Box::new(|disk| _ = sender.send(prove(&disk.store, span))))
+        };
+        let proof = self.command(work).await?;
+        if let Ok(Proof { broken, .. }) = &proof {
+            raise_alarm(broken, self.meters());
+            if convicts && !broken.is_empty() {
+                let news = Completion::Broken(None, broken.clone());
+                self.call(|node| node.complete(news)).await?;
+            }
+        }
+        Ok(proof)
+    }
+}
+
+fn prove(store: &Store, span: Span) -> Result<Proof, tessera_store::Error> {
+    let (mut all, began) = (Proof { rest: vec![span], ..Proof::default() }, Instant::now());
+    while !all.rest.is_empty() && began.elapsed() < PROOF_TIME {
+        let Proof { broken, unsealed, rest } = store.prove(all.rest)?;
+        all.broken.extend(broken);
+        all.unsealed.extend(unsealed);
+        all.rest = rest;
+    }
+    Ok(all)
 }

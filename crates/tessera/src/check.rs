@@ -2,6 +2,7 @@
 //!
 //! A majority does not show who is right, since one of it may have been copied from another.
 
+mod proofs;
 pub mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use tessera_api::{is_moving, name_of};
 use tessera_map::{Map, Range};
 use tessera_model::{NodeId, RangeId, RequestId};
 
+use self::proofs::{Proofs, prove};
 use self::walk::{Checked, walk};
 use crate::certificate;
 use crate::cluster::Cluster;
@@ -25,8 +27,9 @@ use crate::progress::{Pending, wait};
 
 /// Compare the replicas of every range, and name those that differ
 ///
-/// Keys, values, versions and the outcomes of request ids are compared while the cluster serves. Nothing is
-/// changed without --replace: a repair copies one replica, so the one that differs may be the last that is right.
+/// Keys, values, versions and the outcomes of request ids are compared while the cluster serves, and each node adds
+/// up its rows to see that they match their seals. Nothing is changed without --repair or --replace: a repair copies one
+/// replica, so the one that differs may be the last that is right.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tessera check\n  tessera check --range 3 --replace n2")]
 pub struct Args {
@@ -37,8 +40,11 @@ pub struct Args {
     /// that each of its ranges has a sound majority without it
     #[arg(long, value_name = "NAME")]
     replace: Vec<String>,
+    /// Have each replica whose rows do not match their seals compare them with its peers, and take a copy if they differ
+    #[arg(long)]
+    repair: bool,
     /// Change nothing, which is the default
-    #[arg(long, conflicts_with = "replace")]
+    #[arg(long, conflicts_with_all = ["replace", "repair"])]
     dry_run: bool,
 }
 
@@ -63,7 +69,8 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             spared.insert(node);
         }
     }
-    report(&checked, replaced.into_values().flatten().collect(), common)
+    let proofs = prove(&cluster.map, &checked, args.repair).await;
+    report(&checked, &proofs, replaced.into_values().flatten().collect(), common)
 }
 
 fn damaged(checked: &[Checked]) -> BTreeMap<NodeId, String> {
@@ -166,10 +173,11 @@ fn flaws(checked: &[Checked]) -> impl Iterator<Item = Flaw> {
     })
 }
 
-fn report(checked: &[Checked], replaced: Vec<Flaw>, common: &Common) -> Result<()> {
+fn report(checked: &[Checked], proofs: &Proofs, replaced: Vec<Flaw>, common: &Common) -> Result<()> {
     let (left, rows): (Vec<_>, u64) = (flaws(checked).collect(), checked.iter().map(|it| it.rows).sum());
     let mut lines: Vec<_> = replaced.iter().map(|flaw| format!("{flaw}; it was replaced")).collect();
     lines.extend(left.iter().map(Flaw::to_string));
+    lines.extend(proofs.lines());
     let (all, some) = (count(rows as usize, "row"), count(checked.len(), "range"));
     let outcomes: u64 = checked.iter().map(|it| it.outcomes).sum();
     lines.push(format!(
@@ -177,12 +185,16 @@ fn report(checked: &[Checked], replaced: Vec<Flaw>, common: &Common) -> Result<(
         count(outcomes as usize, "outcome"),
         if left.is_empty() { "; all replicas agree" } else { "" }
     ));
-    let json = json!({"ranges": checked.len(), "rows": rows, "outcomes": outcomes, "replaced": replaced, "flaws": left});
+    let json = json!({"ranges": checked.len(), "rows": rows, "outcomes": outcomes, "replaced": replaced, "flaws": left, "seals": proofs});
     common.print(json, lines.join("\n"));
     if left.iter().any(|flaw| flaw.first_difference.is_some()) {
         Err(Exit::Differ.because("replicas differ, and the majority may be the wrong one; see \"Check the replicas\" in docs/troubleshooting.md \
              before you use --replace"))
-    } else if !left.is_empty() {
+    } else if !proofs.broken.is_empty() {
+        Err(Exit::Differ.because(
+            "some rows do not match their seals; see \"Check the replicas\" in docs/troubleshooting.md",
+        ))
+    } else if !left.is_empty() || proofs.is_cut_short {
         Err(Exit::Unchecked.because("some replicas did not answer; check again once they are up and current"))
     } else {
         Ok(())

@@ -115,6 +115,10 @@ impl Campaign<'_> {
                 break;
             }
         }
+        if let Some(nemesis) = &nemesis {
+            say!("proving all seals");
+            nemesis.fleet.command("check --dry-run", nemesis.fleet.all()).await?;
+        }
         Ok(())
     }
 

@@ -147,12 +147,20 @@ impl Machine {
         self.process.lock().is_some()
     }
 
-    /// A panic may have come just before a kill, or in a process that had another reason to end.
+    /// A panic may have come just before a kill, or in a process that had another reason to end. No fault of the harness
+    /// gives a wrong row that passes its checksums, so a failed proof is a false alarm.
     pub fn check_log(&self) -> Result<()> {
         let log = fs::read(self.folder.join("log"))?;
         let log = String::from_utf8_lossy(&log);
         let panic: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked")).take(2).collect();
         ensure!(panic.is_empty(), "the log of {} tells of a panic:\n{}", self.name, panic.join("\n"));
+        let alarm = log.lines().find(|line| line.contains("do not add up to their seals"));
+        ensure!(
+            alarm.is_none(),
+            "the log of {} tells of a failed proof:\n{}",
+            self.name,
+            alarm.unwrap_or_default()
+        );
         Ok(())
     }
 

@@ -8,12 +8,7 @@ use tessera_protocol::{Comparison, Evidence, Finding};
 use tonic::Status;
 
 async fn compare(node: &Handle, start: &[u8], end: &[u8]) -> Result<Comparison, Status> {
-    let span = Span { start: Key::new(start), end: Key::new(end) };
-    let all = Span { start: Span::data().start, end: Span::system().end };
-    let span = span.intersect(&if span.is_listing() { all.listing() } else { all });
-    if span.is_empty() {
-        return Err(Invalid::new("end", "must be above the start").into());
-    }
+    let span = span_of(start, end)?;
     let busy = || Status::unavailable("the node is not serving, or is comparing another page; ask again");
     node.compare(span).await.ok_or_else(busy)
 }
@@ -47,6 +42,14 @@ pub async fn page(node: &Handle, request: &pb::CompareRequest) -> Result<pb::Com
         rows: comparison.rows as u64,
         replicas: comparison.findings.into_iter().map(|it| replica(it, &comparison.evidence)).collect(),
     })
+}
+
+/// Of values alone, or of outcomes alone.
+pub fn span_of(start: &[u8], end: &[u8]) -> Result<Span, Status> {
+    let span = Span { start: Key::new(start), end: Key::new(end) };
+    let all = Span { start: Span::data().start, end: Span::system().end };
+    let span = span.intersect(&if span.is_listing() { all.listing() } else { all });
+    if span.is_empty() { Err(Invalid::new("end", "must be above the start").into()) } else { Ok(span) }
 }
 
 fn replica((node, finding): (NodeId, Finding), evidence: &[(NodeId, Evidence)]) -> pb::ComparedReplica {

@@ -20,7 +20,7 @@ const PARTS: usize = 16;
 const SAMPLED_ONE_IN: usize = 13;
 
 fn is_separator(byte: &u8) -> bool {
-    matches!(byte, b'/' | b':' | b'#' | b'|')
+    b"/:#|".iter().fold(false, |is_one, separator| is_one | (byte == separator))
 }
 
 fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -34,7 +34,11 @@ pub type Suffix = u128;
 /// After the key's last separator.
 #[inline]
 pub fn last_suffix(key: &[u8]) -> Suffix {
-    head(&key[key.iter().rposition(is_separator).map_or(0, |index| index + 1)..])
+    // Without a branch, the processor looks at sixteen bytes at once.
+    let has_none =
+        |bytes: &&[u8; 16]| bytes.iter().fold(0, |found, byte| found | u8::from(is_separator(byte))) == 0;
+    let end = key.len() - 16 * key.as_rchunks().1.iter().rev().take_while(has_none).count();
+    head(&key[key[..end].iter().rposition(is_separator).map_or(0, |index| index + 1)..])
 }
 
 #[derive(Clone, Copy)]

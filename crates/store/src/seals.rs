@@ -44,7 +44,7 @@ use tessera_protocol::disk::{StoreEdit, Write, Writes, row_hash};
 
 use self::file::Stored;
 pub use self::file::is_file_of_seals;
-pub use self::proof::{Proof, chunk_proof};
+pub use self::proof::{Proof, chunk_proof, prove_edges};
 use self::stretches::{Stretches, bounds_of};
 pub use self::sums::hash_of;
 pub use self::tally::{Draft, Tally};
@@ -97,6 +97,8 @@ struct State {
     held: Option<Vec<Span>>,
     /// Something has happened that may call for upkeep.
     has_changed: bool,
+    /// Stretches that were found broken although nobody had asked.
+    unreported: Vec<Span>,
 }
 
 impl Seals {
@@ -117,8 +119,13 @@ impl Seals {
         };
         // A drain that has rows raises the reach first.
         let is_ahead = applied_position < stored.position && stored.position <= reach;
-        let state =
-            State { families: stored.families, unsettled_until: reach, held: None, has_changed: true };
+        let state = State {
+            families: stored.families,
+            unsettled_until: reach,
+            held: None,
+            has_changed: true,
+            unreported: vec![],
+        };
         tables.expiry.lock().limit = stored.counted_from;
         Ok(Self {
             file,

@@ -206,6 +206,19 @@ fn a_sound_stretch_is_cut_at_the_edges_of_ranges_and_a_broken_one_stays_broken_b
     assert_all_hold(&disk.store);
 }
 
+/// A range is split, and one half leaves before the stretches are cut there.
+#[test]
+fn a_clear_does_not_have_a_wrong_row_beside_it_sealed() {
+    for family in FAMILIES {
+        let disk = Disk::new();
+        disk.plant(&family(1_500), &row(2));
+        disk.apply(StoreEdit::Clear(span(1_501..ROWS)));
+        let found = disk.store.tend_seals(|| true).unwrap();
+        assert!(matches!(&found[..], [span] if span.contains(&family(1_500).listed())), "{found:?}");
+        disk.assert_broken_only_at(&family(1_500));
+    }
+}
+
 #[test]
 fn sealing_anew_takes_the_rows_as_right_with_the_writes_that_are_still_in_memory() {
     for family in FAMILIES {

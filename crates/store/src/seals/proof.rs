@@ -15,6 +15,8 @@ use crate::{Error, Store};
 /// reading the smallest.
 const PROOF_BYTES: u64 = 1 << 20;
 const STRETCH_BYTES_MIN: u64 = 16 << 10;
+/// All writes wait for the proof of a stretch at the edge of a clear or an install, and so much takes about 25 ms.
+const EDGE_BYTES_MAX: u64 = 4 << 20;
 
 /// Each span is one of values, or a [listing](Span::listing) of outcomes.
 #[derive(Debug, Default)]
@@ -105,6 +107,33 @@ pub fn chunk_proof(rows: &Rows, family: Family, read: &Bounds, whole: &Bounds) -
         unproved.start = proof.add(rows, family, &unproved.start)?.0.end;
     }
     Ok(proof)
+}
+
+/// Call it before a span is replaced. What is left of a stretch that lies across its edge will be seeded as it is, so this is the
+/// last chance to find that broken. Few do, since they are cut at the edges of ranges within a second or so.
+pub fn prove_edges(rows: &Rows, span: &Span) {
+    let _urgency = rows.tables.budget.urge(Work::Copy);
+    for (family, keys) in Family::ALL.map(|family| (family, family.bounds(span))) {
+        for edge in [&keys.start, &keys.end].into_iter().filter(|_| !keys.is_empty()) {
+            let state = rows.seals.state.lock();
+            let stretches = &state.families[family as usize];
+            let index = stretches.index_of(edge);
+            let (stretch, whole) = (stretches[index].clone(), stretches.keys(index));
+            drop(state);
+            let buffered = || {
+                rows.buffers().iter().map(|buffer| buffer.bytes_within(family, &whole) as u64).sum::<u64>()
+            };
+            let is_due = whole.start != *edge
+                && !stretch.is_broken
+                && stretch.seal.is_some_and(|seal| seal.sums.bytes() + buffered() <= EDGE_BYTES_MAX);
+            // Damage may be the very reason why the span is replaced.
+            if is_due && let Ok((Verdict::Broken, whole, _)) = prove(rows, family, edge) {
+                let rest = [whole.start..keys.start.clone(), keys.end.clone()..whole.end];
+                let rest = rest.iter().filter(|keys| !keys.is_empty()).map(|keys| span_of(family, keys));
+                rows.seals.state.lock().unreported.extend(rest);
+            }
+        }
+    }
 }
 
 /// Returns the verdict on the stretch that has this key, with its keys and its size.

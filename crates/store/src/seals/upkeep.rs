@@ -42,7 +42,6 @@ struct Round<'a> {
     stretch_bytes: u64,
     /// `None` until the node has named its ranges.
     edges: Option<BTreeSet<Vec<u8>>>,
-    broken: Vec<Span>,
     /// It has done something that a crash had better not undo, which a cut for growth alone is not.
     has_news: bool,
 }
@@ -65,19 +64,15 @@ impl Store {
         }
         let tended = self.tend_all_families(unsettled_until, &goes_on);
         rows.seals.state.lock().has_changed |= tended.is_err() || !goes_on();
-        tended
+        tended.map(|()| std::mem::take(&mut rows.seals.state.lock().unreported))
     }
 
-    fn tend_all_families(
-        &self,
-        unsettled_until: Position,
-        goes_on: impl Fn() -> bool,
-    ) -> Result<Vec<Span>, Error> {
+    fn tend_all_families(&self, unsettled_until: Position, goes_on: impl Fn() -> bool) -> Result<(), Error> {
         let rows = &*self.rows;
         if rows.tables.applied_position()? < unsettled_until {
             rows.drain()?;
         }
-        let (mut broken, mut has_news) = (vec![], false);
+        let mut has_news = false;
         let least_bytes = STRETCH_BYTES_MIN.min(rows.buffer_bytes as u64 / STRETCHES_PER_BUFFER).max(1);
         for family in Family::ALL {
             let ends =
@@ -87,17 +82,16 @@ impl Store {
             let stretch_bytes =
                 (rows.tables.family_bytes(family) / STRETCHES).clamp(least_bytes, STRETCH_BYTES_MAX);
             let (mut round, mut next) =
-                (Round { rows, family, stretch_bytes, edges, broken: vec![], has_news }, Some(vec![]));
+                (Round { rows, family, stretch_bytes, edges, has_news }, Some(vec![]));
             while let Some(key) = next.take().filter(|_| goes_on()) {
                 next = round.step(&key)?;
             }
-            broken.append(&mut round.broken);
             has_news = round.has_news;
         }
         if has_news {
             rows.store_seals()?;
         }
-        Ok(broken)
+        Ok(())
     }
 }
 
@@ -195,7 +189,7 @@ impl Round<'_> {
             stretches.replace(index..index + 1, pieces.chain(unread.map(|start| Stretch::new(start, None))));
         } else {
             stretches.get_mut(index).is_broken = true;
-            self.broken.push(span_of(family, &keys));
+            state.unreported.push(span_of(family, &keys));
         }
         Ok(keys.end)
     }

@@ -43,6 +43,27 @@ and one that failed before it had chosen its time and so is empty. `--out` leave
 That has a price: a resumed export saves only the writing, and over a slow link to the bucket that is little. Exporting
 by prefixes bounds what one failure costs.
 
+## What it costs
+
+The archive had 1.4 million rows of `bench transfer`, with their outcomes, and was on a local disk. Its export has 404 MB.
+Each cell has the median and the slowest of five runs in seconds, with the builds in turn, on three cores of a busy machine.
+
+| work | 0.9.0 | now |
+|---|--:|--:|
+| export to a file in memory | 1.29, 1.39 | 1.71, 2.10 |
+| export to a pipe | 1.69, 1.84 | 1.86, 2.04 |
+| the last tenth, with `--after` | 0.22, 0.31 | 1.42, 1.46 |
+| import of the build's own export | 2.79, 3.17 | 2.92, 3.03 |
+| import of 0.9.0's export | 2.98, 3.47 | 3.21, 3.51 |
+| export of 100 rows | 0.022, 0.023 | 0.024, 0.025 |
+| import of 100 rows | 0.030, 0.033 | 0.025, 0.035 |
+
+The hash and the outcomes share the export's added time about equally.
+
+**A failed try.** A quarter of the export's time goes into spelling and writing, so [a second thread](whole-exports.patch)
+should have won the loss back. With batches of 128 KiB it gained nothing. With 2 MiB the median stayed at 1.71 s and the
+slowest run fell to 1.81 s, for a quarter more CPU time. Exports of prefixes side by side use more cores better.
+
 ## Text that people write
 
 `1000` is the base64 of three other bytes. No rule can tell which was meant: refusing digits would refuse one in 1,700
@@ -54,4 +75,5 @@ Base64 is read by `data-encoding`'s MIME form, which skips line breaks.
 
 A step's value is the rest of its line. So a lone CR, a line break within an argument, and a trailing comment each became
 part of a balance. Stripping comments would as silently cut `invoice #42`, so a `#` beside a space is refused, and `\x23`
-writes one. `#ff0000` and `a#b` stay values.
+writes one. `#ff0000` and `a#b` stay values. Generated variants of a file of steps then showed that a NUL also joined a
+value unseen, so control characters in such a file are refused too.

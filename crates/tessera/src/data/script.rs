@@ -7,6 +7,7 @@ use anyhow::Result;
 use super::step::Step;
 use crate::exit::Exit;
 use crate::input::as_utf8;
+use crate::output::escape;
 
 /// Skips blank lines and comments.
 pub fn read(file: impl Read) -> Result<Vec<Step>> {
@@ -21,6 +22,12 @@ pub fn read(file: impl Read) -> Result<Vec<Step>> {
         if line.contains('\r') {
             return Err(Exit::Invalid.because(format!(
                 "line {number} has a carriage return (CR) without a line feed; save the steps with LF or CRLF line ends"
+            )));
+        }
+        if let Some(control) = line.chars().find(|it| it.is_control() && !it.is_whitespace()) {
+            let escaped = escape(control.to_string().as_bytes());
+            return Err(Exit::Invalid.because(format!(
+                "line {number} has a control character; if it is meant, write it as {escaped}"
             )));
         }
         if !line.trim().is_empty() && !line.starts_with('#') {

@@ -49,6 +49,11 @@ impl Line {
             return Err(blame(text, "it is longer than any row's".into()));
         } else if text.is_empty() {
             return Ok(Self::Blank);
+        } else if !text.trim_ascii_start().starts_with(b"{") {
+            return Err(blame(
+                text,
+                "each line must be one JSON object; `jq -c '.[]'` makes those of an array".into(),
+            ));
         }
         let Fields { key, key_text, value, value_text, version, export, outcome, export_end } =
             serde_json::from_slice(text).map_err(|error| {

@@ -217,6 +217,9 @@ fn neither_a_later_step_nor_a_comment_becomes_part_of_a_value() {
         dev.spawn(["txn", step]).wait().fails(2, r"write it as \x23");
     }
     run_steps(&dev, "add alice 1 # rent").fails(2, "line 1, 'add alice 1 # rent'");
+    run_steps(&dev, "put alice 100\0put bob 1\0")
+        .fails(2, r"control character; if it is meant, write it as \x00");
+    run_steps(&dev, "put alice 100\x1a").fails(2, r"\x1a");
     run_steps(&dev, b"put alice zo\xeb").fails(2, "not text in UTF-8");
     assert_eq!(dev.run("scan").succeeds(), "alice  7");
 }

@@ -75,6 +75,7 @@ fn a_file_that_cannot_be_read_is_refused_with_the_cause() {
         (format!("{row}\r{row}\r").as_bytes(), "carriage return (CR)"),
         (format!("{row}\r").repeat(300_000).as_bytes(), "carriage return (CR)"),
         (b"{\n  \"key\": \"YQ==\",\n  \"value\": \"\"\n}\n", "`jq` without -c"),
+        (format!("[{row}]").as_bytes(), "one JSON object"),
         (br#"{"key":"YQ==","value":"100"}"#, "give plain text as `value_text`"),
         (br#"{"key":"YQ==","value":"","value_text":""}"#, "both `value` and `value_text`"),
         (br#"{"key_text":"a","value_text":1000}"#, "expected a string"),

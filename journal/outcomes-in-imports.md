@@ -33,8 +33,10 @@ An import's parts name epoch 1 if it has its outcomes, and 0 as before if not. R
 **A wrong first guess.** An export of an import claimed to have all outcomes, whatever that import had been given. It
 now passes the lack on.
 
-**Cost.** An export of all keys also reads the outcomes, which [took a tenth more time](whole-exports.md) for a ledger
+**Cost.** An export of all keys also reads the outcomes, which [took about a sixth more time](whole-exports.md) for a ledger
 with one for each transfer. It can be far more where few rows are written over and over, so there is `--no-outcomes`.
+An import of a cluster with 446,000 rows and 174,000 outcomes took 3.8, 4.7 and 5.2 s, where 0.9.0 took 2.3, 2.7 and 2.9 s
+without them, on three cores with the four nodes. With a node killed meanwhile, it made an archive of the same hash.
 Rows with versions from a jump of the clocks and no header now need `--force`.
 
 **Limits.** Without a header, the cut is known only by the newest row. So the id of a later transaction that left no row,

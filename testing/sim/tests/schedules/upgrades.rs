@@ -113,6 +113,22 @@ fn a_node_that_has_missed_the_migration_returns_at_a_new_address() {
     }
 }
 
+#[test]
+fn nodes_that_have_all_moved_before_the_migration_find_each_other_though_no_seed_names_the_third() {
+    for (versions, first) in RETIRED {
+        let mut cluster = Script::with(Plan { versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
+        assert_eq!(cluster.map().version(), first);
+        (1..=3).for_each(|machine| cluster.renumber(machine));
+        for (machine, seed) in [(1, 2), (2, 1), (3, 1)] {
+            cluster.set_seed(machine, seed);
+            cluster.start(machine);
+        }
+        assert!((1..=3).all(|machine| serves(&mut cluster, machine)));
+        cluster.commit(3, &["k0"]);
+        cluster.finish();
+    }
+}
+
 /// `V-old-learner-unmarked`. It has copied its leaver, and so has no mark, as no learner of an earlier release has.
 #[test]
 fn a_learner_of_a_move_from_before_the_migration_starts_second_hand() {

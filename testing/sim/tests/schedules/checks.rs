@@ -334,29 +334,36 @@ fn a_straggler_does_not_replay_a_wrong_effect_that_is_unfinished() {
 }
 
 /// Node 2 gets the payee's part only after node 1 has put its wrong effect into a block.
+fn balance_of_a_straggler_beside_a_dispute(versions: Versions) -> String {
+    let mut cluster = bank_with(Plan { versions, ..unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+    cluster.plant(1, PAYER, Some("90"));
+    cluster.kill(3);
+    cluster.run_for(ms(1000));
+    let delay = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 2 && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
+    });
+    pay(&mut cluster, Operation::Add, 7, FAR, 1);
+    cluster.run_for(ms(10));
+    cluster.commit(7, &["k0"]);
+    cluster.run_until(|cluster| cluster.report(1).counters.get(Event::BlockSpilled) > 0);
+    cluster.lift(delay);
+    cluster.run_until(|cluster| condition(cluster, 1) == Condition::Disputed);
+    cluster.cut(&[3], &[2]);
+    cluster.start(3);
+    cluster.run_for(FORGETTING * 2);
+    cluster.stored_value(3, PAYER).unwrap()
+}
+
+/// The block leaves the payment out, so 3 evaluates it on its own row.
+#[test]
+fn a_straggler_evaluates_what_only_one_fellow_has_found() {
+    assert_eq!(LAST_TWO.map(balance_of_a_straggler_beside_a_dispute), ["9"; 2]);
+}
+
+/// Even if the block had it. The wrong effect would leave 89.
 #[test]
 fn a_straggler_refuses_a_block_with_an_effect_that_is_in_dispute() {
-    // The block leaves the payment out, so 3 evaluates it on its own row. The wrong effect would leave 89.
-    for versions in LAST_TWO {
-        let mut cluster = bank_with(Plan { versions, ..unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-        cluster.plant(1, PAYER, Some("90"));
-        cluster.kill(3);
-        cluster.run_for(ms(1000));
-        let delay = cluster.discard_messages(|parcel, message| {
-            parcel.to.0 == 2
-                && matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }))
-        });
-        pay(&mut cluster, Operation::Add, 7, FAR, 1);
-        cluster.run_for(ms(10));
-        cluster.commit(7, &["k0"]);
-        cluster.run_until(|cluster| cluster.report(1).counters.get(Event::BlockSpilled) > 0);
-        cluster.lift(delay);
-        cluster.run_until(|cluster| condition(cluster, 1) == Condition::Disputed);
-        cluster.cut(&[3], &[2]);
-        cluster.start(3);
-        cluster.run_for(FORGETTING * 2);
-        assert_eq!(cluster.stored_value(3, PAYER).unwrap(), "9");
-    }
+    assert_ne!(balance_of_a_straggler_beside_a_dispute(Versions::Newest), "89");
 }
 
 /// Node 3 lacks only the body. The others reach a floor over the overdraft before they can compare it.

@@ -506,6 +506,47 @@ fn beside_starts_that_never_voted(versions: Versions, starts: usize) -> Script {
     cluster
 }
 
+/// The first start goes on in a range of five, which needs no token. So it cannot be passed over, as an idle one is.
+#[test]
+fn a_range_that_goes_by_tokens_does_not_halt_for_a_start_that_went_on_elsewhere() {
+    for restarts in [0, 4] {
+        let mut plan = unattended_plan(&[&[1, 2, 3], &[2, 4, 5, 6, 7]]);
+        plan.limits.checkpoint_bytes = 1 << 10;
+        let mut cluster = Script::with(plan);
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(10));
+        cluster.stop(2);
+        cluster.back_up(2);
+        let apart = cluster.isolate(&[2, 4, 5, 6]);
+        cluster.start(2);
+        assert!(!serves(&mut cluster, 2));
+        cluster.stop(2);
+        cluster.roll_back(2);
+        cluster.run_for(ms(10));
+        cluster.isolate(&[1]);
+        let witnesses = cluster.isolate(&[4, 5, 6]);
+        cluster.lift(apart);
+        cluster.start(2);
+        cluster.run_for(ms(5000));
+        cluster.commit(3, &["k0"]);
+        // These starts trim the journal, and cannot learn again who has used the token.
+        cluster.cut(&[2], &Vec::from_iter(8..=OPERATOR));
+        for _ in 0..restarts {
+            cluster.kill(2);
+            cluster.start(2);
+            cluster.run_for(ms(5000));
+        }
+        cluster.lift(witnesses);
+        cluster.run_for(ms(10_000));
+        assert!(cluster.count(Event::RollbackFound) > 0);
+        cluster.lift_all();
+        cluster.run_for(ms(5000));
+        assert_eq!(cluster.count(Event::RangeHalted), 0);
+        assert_eq!(cluster.read(1, "k0"), "1,2,");
+        cluster.finish();
+    }
+}
+
 /// The snapshot passes over the starts that 1 has met.
 fn versions_and_starts() -> impl Iterator<Item = (Versions, usize)> {
     LAST_TWO.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)])

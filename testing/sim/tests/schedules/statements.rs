@@ -97,6 +97,24 @@ fn a_scan_whose_rows_are_cleared_under_it_is_run_again() {
     }
 }
 
+/// It also writes, so it cannot run again.
+#[test]
+fn a_write_whose_scan_has_lost_its_rows_is_not_answered_with_an_empty_page() {
+    let mut cluster = Script::with(unverified(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3]]) }));
+    cluster.commit(1, &["k0"]);
+    cluster.slow_scans(1, ms(4500));
+    let slow = cluster.write(1, vec![], vec![Operation::Put(Key::new("k0.a"), Value::new("1")), scan()]);
+    cluster.run_for(ms(20));
+    cluster.slow_scans(1, ms(0));
+    let away = cluster.cut(&[1], &[2, 3]);
+    cluster.commit(2, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.lift(away);
+    let reply = cluster.await_reply(slow);
+    assert_eq!(cluster.count(Event::CopyInstalled), 1);
+    assert!(matches!(reply, Ok(Answer::Recorded(_)) | Err(Failure::Unknown)), "{reply:?}");
+}
+
 /// No generation retires here, so the results would be confirmed.
 #[test]
 fn a_scan_whose_rows_are_replaced_under_it_is_run_again() {

@@ -252,7 +252,7 @@ fn only_the_right_rows_of_another_store_fit() {
 }
 
 #[test]
-fn a_hole_keeps_its_seal_until_a_blind_write_falls_into_it() {
+fn the_lost_rows_of_a_hole_fit_until_a_blind_write_has_replaced_one() {
     let Disk { store, folder } = Disk::new().restart(|folder| {
         let tables = fs::read_dir(folder.join("rows-v2")).unwrap().map(|file| file.unwrap().path());
         let table = tables.max_by_key(|file| file.metadata().unwrap().len()).unwrap();

@@ -1,14 +1,13 @@
 //! A drain's changes to the seals. It makes them in a copy, which is stored before its tables are adopted.
 
 use tessera_budget::Work;
-use tessera_model::{Position, Span};
+use tessera_model::Position;
 
 use super::Seals;
 use super::file::Stored;
 use super::stretches::Stretches;
 use super::sums::{Suffixes, hash_of, time_of};
 use crate::cell::Family;
-use crate::damage::Losses;
 use crate::rows::{Record, Replaced};
 use crate::tables::Tables;
 use crate::{Error, row_checksum};
@@ -18,30 +17,28 @@ const SEARCHES_AT_ONCE: usize = 64;
 
 pub struct Draft {
     stored: Stored,
-    lost: Vec<Span>,
 }
 
 impl Seals {
     /// For the writes up to this batch. `None` if the seals have them already. No span may be replaced during the call, and no
     /// stretch may be cut, joined or seeded until the draft is dropped.
     pub fn draft(&self, tables: &Tables, position: Position) -> Result<Option<Draft>, Error> {
-        let (reach, lost) = (tables.reach()?, Losses::noted_in(&tables.db)?);
+        let reach = tables.reach()?;
         if self.ahead_until().is_some() {
             return Ok(None);
         }
         let (counted_from, mut state) = (self.counted_from(), self.state.lock());
         state.families[Family::Outcomes as usize].seals_mut().for_each(|seal| seal.sums.expire(counted_from));
         let stored = Stored { position, reach, counted_from, families: state.families.clone() };
-        Ok(Some(Draft { stored, lost }))
+        Ok(Some(Draft { stored }))
     }
 }
 
 impl Draft {
     pub fn tally<'a>(&'a mut self, tables: &'a Tables, family: Family) -> Tally<'a> {
         let stretches = &mut self.stored.families[family as usize];
-        let holed = stretches.marks(family, &self.lost);
         let before = stretches[0].seal.as_ref().map(|seal| seal.suffixes).unwrap_or_default();
-        Tally { tables, family, stretches, holed, index: 0, before, wanted: vec![] }
+        Tally { tables, family, stretches, index: 0, before, wanted: vec![] }
     }
 
     pub fn store(&mut self, seals: &Seals, tables: &Tables) -> Result<(), Error> {
@@ -64,7 +61,6 @@ pub struct Tally<'a> {
     tables: &'a Tables,
     family: Family,
     stretches: &'a mut Stretches,
-    holed: Vec<bool>,
     /// Of the last record's stretch.
     index: usize,
     /// That stretch's, without this drain's keys.
@@ -103,7 +99,7 @@ impl Tally<'_> {
         self.search();
     }
 
-    /// A row that is lost or damaged leaves its stretch unsealed. The drain goes on, as it would without seals.
+    /// A row that cannot be read leaves its stretch unsealed. The drain goes on, as it would without seals.
     fn search(&mut self) {
         let (tables, family, wanted) = (self.tables, self.family, std::mem::take(&mut self.wanted));
         let keys = wanted.iter().map(|(key, _)| key);
@@ -111,7 +107,6 @@ impl Tally<'_> {
         for ((key, index), found) in wanted.iter().zip(tables.budget.read(Work::Flush, search)) {
             let seal = &mut self.stretches.get_mut(*index).seal;
             match (found.as_ref().map(|found| found.as_deref()), seal.as_mut()) {
-                _ if self.holed[*index] => *seal = None,
                 (Ok(None), _) | (_, None) => {}
                 (Ok(Some(stored)), Some(seal)) if row_checksum::holds(key, stored) => {
                     let (hash, bytes) = (hash_of(family, key, Some(stored)), key.len() + stored.len());

@@ -97,23 +97,30 @@ fn image(folder: &Path) -> TempDir {
     }
 }
 
+/// The second start has no seals, as after a crash of an earlier release.
 fn check_crash(folder: &Path, journal: &[Edit]) {
+    check_start(image(folder), journal, true);
     let image = image(folder);
+    fs::remove_file(image.path().join("drained/seals")).unwrap();
+    check_start(image, journal, false);
+}
+
+fn check_start(image: TempDir, journal: &[Edit], has_seals: bool) {
     let store = Store::open(image.path(), &Options::small()).unwrap();
     // The second batch is the one that is being drained.
     assert!(!stored(&store).contains(&Some(2)) || store.reach().unwrap() >= Position(2));
     replay(&store, journal);
     assert_eq!(store.finish_replay().unwrap(), []);
     assert_eq!(stored(&store), expected(journal), "after a crash in {journal:?}");
-    check_seals(&store, journal);
+    check_seals(&store, journal, has_seals);
 }
 
 /// Only a clear or an install unseals anything.
-fn check_seals(store: &Store, journal: &[Edit]) {
+fn check_seals(store: &Store, journal: &[Edit], has_seals: bool) {
     let prove = || store.prove(vec![Span::data(), Span::data().listing()]).unwrap();
     let is_replaced = journal.iter().any(|edit| !matches!(edit, Edit::Put(..)));
     assert!(prove().broken.is_empty() && prove().rest.is_empty(), "after {journal:?}");
-    assert!(is_replaced || prove().unsealed.is_empty(), "after {journal:?}");
+    assert!(is_replaced || !has_seals || prove().unsealed.is_empty(), "after {journal:?}");
     assert_eq!(store.tend_seals(|| true).unwrap(), []);
     store.flush().unwrap();
     assert!(prove().broken.is_empty() && prove().unsealed.is_empty(), "after {journal:?}");
@@ -148,7 +155,7 @@ fn drain_beside(edits: &[Edit]) {
         store.rows.drain_in_steps(&store.rows.draining.lock(), after_step).unwrap();
         assert!(step >= STEPS);
         assert_eq!(stored(&store), expected(&journal), "with {edits:?} at {interrupted}");
-        check_seals(&store, &journal);
+        check_seals(&store, &journal, true);
         store.flush().unwrap();
         check_crash(folder.path(), &journal);
     }
@@ -157,6 +164,35 @@ fn drain_beside(edits: &[Edit]) {
 #[test]
 fn the_seals_outlast_a_crash_at_any_step_of_a_drain() {
     drain_beside(&[Edit::Put(2, 7, 3)]);
+}
+
+#[test]
+fn no_outcome_is_dropped_while_the_stored_seals_count_it() {
+    let (folder, journal) = (tempfile::tempdir().unwrap(), [Edit::Put(0, 9, 1), Edit::Put(0, 9, 2)]);
+    let store = Store::open(folder.path(), &Options::small()).unwrap();
+    for written in 1..=journal.len() {
+        replay(&store, &journal[..written]);
+        store.flush().unwrap();
+    }
+    let (tables, no_drain) = (&store.rows.tables, store.rows.hold_drains());
+    let rows_after_a_compaction = || {
+        let mut options = rocksdb::CompactOptions::default();
+        options.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::Force);
+        tables.db.compact_range_cf_opt(
+            tables.family(Family::Outcomes),
+            None::<&[u8]>,
+            None::<&[u8]>,
+            &options,
+        );
+        stored(&store).iter().flatten().count()
+    };
+    store.reclaimer.expire(&Span::data(), Uuid([1; 16]).time());
+    assert_eq!(rows_after_a_compaction(), 27);
+    drop(no_drain);
+    store.flush().unwrap();
+    assert_eq!(rows_after_a_compaction(), 26);
+    let image = image(folder.path());
+    check_seals(&Store::open(image.path(), &Options::small()).unwrap(), &journal, true);
 }
 
 #[test]

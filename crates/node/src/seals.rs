@@ -6,7 +6,7 @@ use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use tessera_model::Span;
-use tessera_protocol::disk::Completion;
+use tessera_protocol::disk::{Completion, ReadWork};
 use tessera_store::{Proof, Store};
 use tokio::sync::oneshot;
 
@@ -62,6 +62,25 @@ impl Drop for Upkeep<'_, '_> {
     fn drop(&mut self) {
         self.has_ended.store(true, Relaxed);
     }
+}
+
+/// A replica hears that the rows for a base do not add up before it gets them, and so gives none of them out.
+pub fn read_for_copy(
+    store: &Store,
+    work: ReadWork,
+    report: impl Fn(Result<Completion, tessera_store::Error>),
+) {
+    let ReadWork::Cells { span, cursor, .. } = &work else { return report(store.read(work)) };
+    let (span, first) = (span.clone(), cursor.clone());
+    report(store.read(work).and_then(|read| {
+        if let Completion::Cells { cursor, .. } = &read {
+            let broken = store.prove_cells(&span, first.as_ref(), cursor.as_ref())?;
+            if !broken.is_empty() {
+                report(Ok(Completion::Broken(None, broken)));
+            }
+        }
+        Ok(read)
+    }));
 }
 
 pub fn raise_alarm(broken: &[Span], meters: &Meters) {

@@ -117,8 +117,8 @@ impl Seals {
                 Stored { position: applied_position, reach, counted_from: Timestamp::default(), families }
             }
         };
-        // A drain that has rows raises the reach first.
-        let is_ahead = applied_position < stored.position && stored.position <= reach;
+        // A drain that has rows raises the reach first, so the batches beyond that had none.
+        let last_write = stored.position.min(stored.reach);
         let state = State {
             families: stored.families,
             unsettled_until: reach,
@@ -130,7 +130,7 @@ impl Seals {
         Ok(Self {
             file,
             first_reach: reach,
-            ahead_until: is_ahead.then_some(stored.position).into(),
+            ahead_until: (applied_position < last_write).then_some(last_write).into(),
             counted_from: stored.counted_from.into(),
             state: state.into(),
         })

@@ -171,6 +171,26 @@ fn no_wrong_row_leaves_in_a_chunk_however_small_and_the_spans_beside_it_can_stil
 }
 
 #[test]
+fn the_piece_of_a_base_that_has_a_wrong_row_or_lacks_one_fails_its_proof() {
+    for (family, wrong) in FAMILIES.into_iter().flat_map(|family| [(family, row(2)), (family, None)]) {
+        let (disk, span, mut cursor) = (Disk::new(), span(1_499..1_700), None);
+        disk.plant(&family(1_500), &wrong);
+        loop {
+            let work =
+                ReadWork::Cells { id: ReadId(1), span: span.clone(), cursor: cursor.clone(), bytes: 2_000 };
+            let Completion::Cells { cursor: next, .. } = disk.store.read(work).unwrap() else {
+                unreachable!()
+            };
+            if !disk.store.prove_cells(&span, cursor.as_ref(), next.as_ref()).unwrap().is_empty() {
+                break;
+            }
+            assert!(next.as_ref().is_some_and(|next| *next <= family(1_500)), "it has passed the row");
+            cursor = next;
+        }
+    }
+}
+
+#[test]
 fn a_row_that_goes_wrong_after_its_stretch_was_first_proved_still_ends_the_copy() {
     let disk = Disk::new();
     let chunk = |cursor| {

@@ -1,12 +1,12 @@
 //! Whether stretches add up to their seals.
 
 use tessera_budget::Work;
-use tessera_model::Span;
+use tessera_model::{Cell, Span};
 
 use super::pass::Pass;
 use super::stretches::{bounds_of, span_of};
 use super::sums::{Sums, time_of};
-use crate::cell::{Bounds, Family};
+use crate::cell::{self, Bounds, Family};
 use crate::damage::Losses;
 use crate::rows::Rows;
 use crate::{Error, Store};
@@ -83,6 +83,31 @@ impl Store {
         }
         spans.reverse();
         Ok(Proof { rest: spans, ..proof })
+    }
+
+    /// Proves what a read of [cells](tessera_protocol::disk::ReadWork::Cells) has gone through, as if it were a chunk of a
+    /// copy. Returns the stretches that do not add up.
+    pub fn prove_cells(
+        &self,
+        span: &Span,
+        first: Option<&Cell>,
+        next: Option<&Cell>,
+    ) -> Result<Vec<Span>, Error> {
+        let (mut broken, are_outcomes) = (vec![], matches!(first, Some(Cell::Outcome(_))));
+        let next = next.filter(|next| matches!(next, Cell::Outcome(_)) == are_outcomes);
+        for &family in if are_outcomes { &[Family::Outcomes][..] } else { &Family::VALUES } {
+            let whole = family.bounds(span);
+            // The cursor before the first outcome is no row's.
+            let first = first.filter(
+                |it| !matches!(it, Cell::Outcome(id) if id.home == span.start && id.uuid.0 == [0; 16]),
+            );
+            let key = |cell: Option<&Cell>, or: &Vec<u8>| {
+                cell.map_or_else(|| or.clone(), |cell| cell::key(cell.view()))
+            };
+            let read = key(first, &whole.start)..key(next, &whole.end);
+            broken.extend(chunk_proof(&self.rows, family, &read, &whole)?.broken);
+        }
+        Ok(broken)
     }
 }
 

@@ -89,6 +89,23 @@ fn a_check_finds_a_row_that_all_replicas_have_lost() {
     dev.refuses("check", 9, "do not match their seals");
 }
 
+/// The replicas bear each other out, so only the proof of the base's rows can raise the alarm.
+#[test]
+fn the_rows_of_a_base_are_proved() {
+    let mut dev = start(1);
+    for name in ["n1", "n2", "n3"] {
+        stop(&dev, name);
+        corrupt(&mut dev, name, "zebra", None);
+    }
+    eventually("the node serves", || {
+        metrics(&dev, "n3").and(dev.run("put apple red").code.filter(|code| *code == 0))
+    });
+    assert!(alarmed(&dev).is_empty());
+    let _backup =
+        dev.spawn(["backup", "start", "--to", &format!("file://{}/archive", dev.folder().display())]);
+    eventually("the reader of the base raises the alarm", || alarmed(&dev).pop());
+}
+
 /// An earlier release deletes the file, and writes without sealing.
 #[test]
 fn a_folder_without_seals_is_sealed_under_load_with_no_alarm() {

@@ -167,6 +167,22 @@ fn the_seals_outlast_a_crash_at_any_step_of_a_drain() {
 }
 
 #[test]
+fn seals_that_an_empty_drain_has_stored_fit_tables_whose_manifest_has_lost_the_drain_before() {
+    let (folder, journal) = (tempfile::tempdir().unwrap(), [Edit::Put(0, 9, 1), Edit::Put(0, 0, 0)]);
+    let (store, mut early) = (Store::open(folder.path(), &Options::small()).unwrap(), None);
+    replay(&store, &journal[..1]);
+    store
+        .rows
+        .drain_in_steps(&store.rows.draining.lock(), || _ = early.get_or_insert_with(|| image(folder.path())))
+        .unwrap();
+    replay(&store, &journal);
+    store.flush().unwrap();
+    let early = early.unwrap();
+    fs::copy(folder.path().join("drained/seals"), early.path().join("drained/seals")).unwrap();
+    check_start(early, &journal, true);
+}
+
+#[test]
 fn no_outcome_is_dropped_while_the_stored_seals_count_it() {
     let (folder, journal) = (tempfile::tempdir().unwrap(), [Edit::Put(0, 9, 1), Edit::Put(0, 9, 2)]);
     let store = Store::open(folder.path(), &Options::small()).unwrap();

@@ -35,6 +35,7 @@ mod sums;
 mod tally;
 mod upkeep;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -95,6 +96,8 @@ struct State {
     unsettled_until: Position,
     /// The spans of the node's ranges, once it has named them.
     held: Option<Vec<Span>>,
+    /// For each family, keys that have been proved alone, as the sums of a busy account often are, and lay in a large stretch.
+    singled_out: [BTreeSet<Vec<u8>>; Family::ALL.len()],
     /// Something has happened that may call for upkeep.
     has_changed: bool,
     /// Stretches that were found broken although nobody had asked.
@@ -123,6 +126,7 @@ impl Seals {
             families: stored.families,
             unsettled_until: reach,
             held: None,
+            singled_out: Default::default(),
             has_changed: true,
             unreported: vec![],
         };

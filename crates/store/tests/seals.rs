@@ -59,7 +59,8 @@ impl Disk {
         for family in FAMILIES {
             disk.apply(StoreEdit::Write(writes((0..ROWS).map(family), &row(1))));
         }
-        disk.store.flush().unwrap();
+        // It seeds stretches that are smaller than it lets them grow.
+        let disk = disk.restart(|folder| _ = fs::remove_file(folder.join("drained/seals")));
         assert_all_hold(&disk.store);
         assert!(disk.counts().sealed > 30);
         disk
@@ -336,6 +337,23 @@ fn seals_that_are_missing_damaged_or_old_are_seeded_again() {
         disk.plant(&balance(7), &row(1));
         disk.assert_broken_only_at(&balance(7));
     }
+}
+
+/// Accounts with long keys lie among their ledger rows, and the archive may ask for the proof of one at every tick.
+#[test]
+fn a_key_that_is_proved_alone_comes_to_have_a_stretch_of_its_own() {
+    let (disk, only) = (Disk::open(tempfile::tempdir().unwrap()), Span::only(entry(1_500).key()));
+    disk.apply(StoreEdit::Write(writes((0..ROWS).map(entry), &row(1))));
+    disk.store.flush().unwrap();
+    disk.store.set_edges(&[&Span::data()]);
+    assert_eq!(prove(&disk.store, vec![only.clone()]).unwrap().broken, []);
+    for _ in 0..2 {
+        assert_all_hold(&disk.store);
+        disk.rewrite(&entry(1_500), &row(1), &row(1));
+        disk.store.flush().unwrap();
+    }
+    disk.plant(&entry(1_500), &row(2));
+    assert_eq!(prove_all(&disk.store).unwrap().broken, [only]);
 }
 
 #[test]

@@ -15,6 +15,10 @@ use crate::{Error, Store};
 /// reading the smallest.
 const PROOF_BYTES: u64 = 1 << 20;
 const STRETCH_BYTES_MIN: u64 = 16 << 10;
+/// A key that is proved alone gets a stretch of its own if it lies in a larger one than this. Those of the keys that are forgotten
+/// are joined again.
+const SHARED_BYTES_MAX: u64 = 512 << 10;
+const SINGLED_OUT_MAX: usize = 4 << 10;
 /// All writes wait for the proof of a stretch at the edge of a clear or an install, and so much takes about 25 ms.
 const EDGE_BYTES_MAX: u64 = 4 << 20;
 
@@ -71,6 +75,9 @@ impl Store {
                 while key < *end {
                     if !proved.contains(&key) {
                         let (keys, more) = proof.add(&self.rows, *family, &key)?;
+                        if more > SHARED_BYTES_MAX && span == Span::only(&span.start) {
+                            single_out(&self.rows, *family, &key);
+                        }
                         (*proved, bytes) = (keys, bytes + more.max(STRETCH_BYTES_MIN));
                     }
                     key.clone_from(&proved.end);
@@ -109,6 +116,15 @@ impl Store {
         }
         Ok(broken)
     }
+}
+
+fn single_out(rows: &Rows, family: Family, key: &[u8]) {
+    let mut state = rows.seals.state.lock();
+    let keys = &mut state.singled_out[family as usize];
+    if keys.len() >= SINGLED_OUT_MAX {
+        keys.clear();
+    }
+    state.has_changed |= keys.insert(key.to_vec());
 }
 
 /// For a chunk that has read these of the keys of its `whole` copy. A stretch that takes many chunks is proved after its first

@@ -3,6 +3,7 @@
 //! Each step keeps drains out, so the tables under a stretch change meanwhile only if it is unsealed, which voids the step.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use tessera_budget::Work;
 use tessera_model::{Position, Span};
@@ -21,8 +22,10 @@ use crate::{Error, Store};
 const STRETCHES: u64 = 8 << 10;
 const STRETCH_BYTES_MIN: u64 = 64 << 10;
 const STRETCH_BYTES_MAX: u64 = 8 << 20;
-/// A stretch is cut once it has so many times that size.
-const GROWTH_MAX: u64 = 8;
+/// A stretch is cut once it has so many times that size, or the bytes below. Each cut reads it again, and short keys are proved
+/// far more often than what piles up.
+const GROWTH_MAX: [u64; Family::ALL.len()] = [8, 32, 32];
+const GROWN_BYTES_MAX: u64 = 64 << 20;
 /// A store with a small buffer has small stretches too.
 const STRETCHES_PER_BUFFER: u64 = 32;
 /// One step seeds about this much, or else one stretch.
@@ -40,9 +43,11 @@ struct Round<'a> {
     rows: &'a Rows,
     family: Family,
     stretch_bytes: u64,
-    /// `None` until the node has named its ranges.
+    /// Of the node's ranges. `None` until it has named them.
     edges: Option<BTreeSet<Vec<u8>>>,
-    /// It has done something that a crash had better not undo, which a cut for growth alone is not.
+    /// Around the keys that are to have stretches of their own.
+    fine_edges: BTreeSet<Vec<u8>>,
+    /// It has done something that a crash had better not undo, which a cut that only makes proofs shorter is not.
     has_news: bool,
 }
 
@@ -79,10 +84,13 @@ impl Store {
                 |span: &Span| [family.bounds(span)].into_iter().flat_map(|keys| [keys.start, keys.end]);
             let edges =
                 rows.seals.state.lock().held.as_ref().map(|held| held.iter().flat_map(ends).collect());
+            let singled_out = rows.seals.state.lock().singled_out[family as usize].clone();
+            let fine_edges =
+                singled_out.into_iter().flat_map(|key| [[&key[..], &[0]].concat(), key]).collect();
             let stretch_bytes =
                 (rows.tables.family_bytes(family) / STRETCHES).clamp(least_bytes, STRETCH_BYTES_MAX);
             let (mut round, mut next) =
-                (Round { rows, family, stretch_bytes, edges, has_news }, Some(vec![]));
+                (Round { rows, family, stretch_bytes, edges, fine_edges, has_news }, Some(vec![]));
             while let Some(key) = next.take().filter(|_| goes_on()) {
                 next = round.step(&key)?;
             }
@@ -142,20 +150,23 @@ impl Round<'_> {
         let Some(bytes) = stretch.seal.as_ref().map(|seal| seal.sums.bytes()) else {
             return Some(Task::Read);
         };
-        if bytes > (GROWTH_MAX * self.stretch_bytes).max(2 * stretch.first_bytes)
+        let bytes_max = (GROWTH_MAX[self.family as usize] * self.stretch_bytes).min(GROWN_BYTES_MAX);
+        if bytes > bytes_max.max(2 * stretch.first_bytes)
             || self.edge_after(&stretch.start).is_some_and(|edge| edge < end)
         {
             return Some(Task::Read);
         }
         let next = stretches.get(index + 1).filter(|next| !next.is_broken)?.seal.as_ref()?;
         let is_small = 2 * (bytes + next.sums.bytes()) < self.stretch_bytes;
-        (is_small && !self.edges.as_ref()?.contains(end) && hole_in(index + 1).is_none())
-            .then_some(Task::Join)
+        (is_small
+            && !self.edges.as_ref()?.contains(end)
+            && !self.fine_edges.contains(end)
+            && hole_in(index + 1).is_none())
+        .then_some(Task::Join)
     }
 
     fn edge_after(&self, key: &[u8]) -> Option<&[u8]> {
-        use std::ops::Bound::{Excluded, Unbounded};
-        self.edges.as_ref()?.range::<[u8], _>((Excluded(key), Unbounded)).next().map(|edge| &edge[..])
+        self.edges.iter().chain([&self.fine_edges]).filter_map(|edges| first_after(edges, key)).min()
     }
 
     /// Seals the rows of a stretch in pieces: all of them if they add up to its seal, or the first ones if it has none.
@@ -183,7 +194,11 @@ impl Round<'_> {
         let Some(index) = stretches.find(stretch) else { return Ok(keys.start) };
         self.has_news |= !is_sound
             || stretch.seal.is_none()
-            || self.edge_after(&keys.start).is_some_and(|it| *it < *keys.end);
+            || self
+                .edges
+                .as_ref()
+                .and_then(|edges| first_after(edges, &keys.start))
+                .is_some_and(|it| *it < *keys.end);
         if is_sound {
             let pieces = pieces.into_iter().map(|(start, seal)| Stretch::new(start, Some(seal)));
             stretches.replace(index..index + 1, pieces.chain(unread.map(|start| Stretch::new(start, None))));
@@ -239,4 +254,8 @@ impl Round<'_> {
         }
         Ok((pieces, unread))
     }
+}
+
+fn first_after<'a>(edges: &'a BTreeSet<Vec<u8>>, key: &[u8]) -> Option<&'a [u8]> {
+    edges.range::<[u8], _>((Excluded(key), Unbounded)).next().map(|edge| &edge[..])
 }

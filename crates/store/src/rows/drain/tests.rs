@@ -178,6 +178,7 @@ fn seals_that_an_empty_drain_has_stored_fit_tables_whose_manifest_has_lost_the_d
     replay(&store, &journal);
     store.flush().unwrap();
     let early = early.unwrap();
+    fs::create_dir_all(early.path().join("drained")).unwrap();
     fs::copy(folder.path().join("drained/seals"), early.path().join("drained/seals")).unwrap();
     check_start(early, &journal, true);
 }

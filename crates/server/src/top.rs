@@ -22,7 +22,7 @@ use self::sketch::Sketch;
 
 /// The figures are those of the present period and the last.
 const PERIOD_SECONDS: u64 = 5;
-const KEYS_PER_HALVING: u64 = 16_384;
+const KEYS_PER_HALVING: u64 = 8192;
 /// It would take billions of requests in a period to need more.
 const HALVINGS_MAX: u64 = 24;
 
@@ -130,15 +130,24 @@ impl Top {
     fn periods_at(&self, now: Instant) -> MutexGuard<'_, Periods> {
         let (mut periods, number) = (self.periods.lock(), self.number_at(now));
         if number > periods.number {
-            let ended = std::mem::take(&mut periods.present);
-            periods.last = if number == periods.number + 1 { ended } else { Period::default() };
-            periods.number = number;
+            let Periods { number: ended, present, last } = &mut *periods;
+            std::mem::swap(present, last);
+            present.clear();
+            if number > std::mem::replace(ended, number) + 1 {
+                last.clear();
+            }
         }
         periods
     }
 }
 
 impl Period {
+    /// It keeps the tables' memory, since growing them again would hold up requests.
+    fn clear(&mut self) {
+        (self.sampled_keys, self.total) = Default::default();
+        [&mut self.callers, &mut self.keys, &mut self.spans].into_iter().for_each(Sketch::clear);
+    }
+
     fn add_request(&mut self, request: &Body, origin: &Origin, times: f64) -> Usage {
         let mut all = Usage { requests: 1.0, writes: request.writes().into(), ..Usage::default() };
         let cells = request.keys().zip(request.cells());

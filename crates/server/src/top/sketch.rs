@@ -58,6 +58,10 @@ impl Sketch {
         }
     }
 
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
     fn purge(&mut self) {
         let mut credits = Vec::from_iter(self.0.values().map(|entry| entry.credit));
         let (_, &mut median, _) = credits.select_nth_unstable_by(CAPACITY / 2, f64::total_cmp);

@@ -83,9 +83,9 @@ fn errors(nodes: usize, per_second: u32, exponent: f64) -> (usize, f64, f64) {
 
 #[test]
 fn the_hottest_keys_and_a_small_caller_are_estimated_well_under_zipf() {
-    for (nodes, per_second) in [(1, 150_000), (3, 150_000), (600, 150_000)] {
-        let (found, keys, caller) = errors(nodes, per_second, 0.99);
-        assert!(found >= 9 && keys < 0.2 && caller < 0.2);
+    for nodes in [3, 600] {
+        let (found, keys, caller) = errors(nodes, 150_000, 0.99);
+        assert!(found >= 9 && keys < 0.15 && caller < 0.15);
     }
 }
 

@@ -2796,6 +2796,7 @@ type TopResponse struct {
 	Callers       []*TopEntry            `protobuf:"bytes,3,rep,name=callers,proto3" json:"callers,omitempty"`
 	Keys          []*TopEntry            `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	Spans         []*TopEntry            `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2863,6 +2864,13 @@ func (x *TopResponse) GetSpans() []*TopEntry {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *TopResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Usage struct {
@@ -6234,13 +6242,14 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"TopRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12)\n" +
-	"\x05order\x18\x02 \x01(\x0e2\x13.tessera.v1.MeasureR\x05order\"\xd0\x01\n" +
+	"\x05order\x18\x02 \x01(\x0e2\x13.tessera.v1.MeasureR\x05order\"\xe6\x01\n" +
 	"\vTopResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x05total\x18\x02 \x01(\v2\x11.tessera.v1.UsageR\x05total\x12.\n" +
 	"\acallers\x18\x03 \x03(\v2\x14.tessera.v1.TopEntryR\acallers\x12(\n" +
 	"\x04keys\x18\x04 \x03(\v2\x14.tessera.v1.TopEntryR\x04keys\x12*\n" +
-	"\x05spans\x18\x05 \x03(\v2\x14.tessera.v1.TopEntryR\x05spans\"{\n" +
+	"\x05spans\x18\x05 \x03(\v2\x14.tessera.v1.TopEntryR\x05spans\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"{\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\x01R\brequests\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x14\n" +

@@ -91,7 +91,7 @@ impl Top {
         let mut tables =
             last.into_iter().zip(present).map(|(a, b)| merge(a.into_iter().chain(b), order, limit));
         let [callers, keys, spans] = std::array::from_fn(|_| tables.next().unwrap_or_default());
-        TopResponse { name: String::new(), total: Some(total), callers, keys, spans }
+        TopResponse { total: Some(total), callers, keys, spans, ..Default::default() }
     }
 
     /// For how many like it this one stands, if it is in the sample.

@@ -2,15 +2,16 @@
 //!
 //! A node counts the requests that clients send to it, so all are asked, and their figures are added up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use futures_util::{StreamExt, stream};
 use tessera_access::Privilege;
-use tessera_api::pb::Measure;
+use tessera_api::pb::{Measure, TopRequest, TopResponse};
 use tessera_console::top::{CallerRow, KeyRow, Rates, SpanRow, Top};
-use tonic::Code;
+use tonic::{Code, Status};
 
 use crate::certificate;
 use crate::cluster::{CALLS_AT_ONCE, Cluster, ask};
@@ -20,6 +21,9 @@ use crate::output::{count, note, some_of};
 
 /// Longer than other surveys wait, since the busiest node is the one that matters.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// By the nodes' names.
+type Answers = BTreeMap<String, Result<TopResponse, Status>>;
 
 /// Show the callers, keys and scans that have lately put most load on the cluster
 ///
@@ -65,18 +69,20 @@ pub async fn run(Args { by, sort, limit }: Args, common: &Common) -> Result<()> 
         Sort::Rows => Measure::Rows,
         Sort::Bytes => Measure::Bytes,
     };
-    let (cluster, request) = (Cluster::newest(&common.addr).await?, Top::request(order, limit));
-    let calls = stream::iter(cluster.present()).map(async |member| {
-        let answer = ask(&cluster.address_of(member), PATIENCE, async |admin| admin.top(request).await).await;
-        (member.profile.name.as_str(), answer)
-    });
-    let answers: Vec<_> = calls.buffer_unordered(CALLS_AT_ONCE).collect().await;
+    // Making sure of the map first would take a second call to every node.
+    let (mut cluster, request) = (Cluster::open(&common.addr).await?, Top::request(order, limit));
+    let mut answers = Answers::new();
+    ask_the_rest(&cluster, request, &mut answers).await;
+    if answers.values().flatten().any(|answer| answer.epoch > cluster.map.epoch().0) {
+        cluster.catch_up().await;
+        answers.retain(|name, answer| answer.is_ok() && cluster.map.member_named(name).is_some());
+        ask_the_rest(&cluster, request, &mut answers).await;
+    }
     let older =
         answers.iter().filter(|(_, it)| it.as_ref().is_err_and(|it| it.code() == Code::Unimplemented));
-    let mut older = Vec::from_iter(older.map(|(name, _)| name.to_string()));
-    older.sort();
+    let older = Vec::from_iter(older.map(|(name, _)| name));
 
-    let mut top = Top::of(answers.into_iter().map(|(name, answer)| (name, answer.ok())), order, limit);
+    let mut top = Top::of(answers.iter().map(|(name, it)| (&**name, it.clone().ok())), order, limit);
     let unreached = Vec::from_iter(top.silent.iter().filter(|name| !older.contains(name)));
     if !unreached.is_empty() {
         note(format_args!("no answer from {}, whose requests are left out", some_of(unreached)));
@@ -94,6 +100,16 @@ pub async fn run(Args { by, sort, limit }: Args, common: &Common) -> Result<()> 
     }
     common.print(serde_json::to_value(&top)?, text(&top));
     Ok(())
+}
+
+async fn ask_the_rest(cluster: &Cluster, request: TopRequest, answers: &mut Answers) {
+    let unasked = cluster.present().filter(|member| !answers.contains_key(&member.profile.name));
+    let calls = stream::iter(unasked).map(async |member| {
+        let answer = ask(&cluster.address_of(member), PATIENCE, async |admin| admin.top(request).await).await;
+        (member.profile.name.clone(), answer)
+    });
+    let more: Vec<_> = calls.buffer_unordered(CALLS_AT_ONCE).collect().await;
+    answers.extend(more);
 }
 
 fn text(Top { total, callers, keys, spans, nodes, silent }: &Top) -> String {

@@ -11,6 +11,9 @@ import sys
 import tempfile
 import time
 import urllib.request
+from pathlib import Path
+
+from forging import forge_seals
 
 PORT, DIR, nodes, flags, spawned = int(os.environ.get("PORT", 11000)), tempfile.mkdtemp(), {}, {}, []
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -137,6 +140,7 @@ def plant(n, key, right, wrong):
         table[at + len(right) : at + len(right) + 4] = of_row(row)
         table[block_end + 1 : block_end + 5] = of_block(block_end)
         open(path, "r+b").write(table)
+        forge_seals(Path(path))
         planted = True
     serve(n)
     if not planted or not until(lambda: is_ready(n), 30):

@@ -15,6 +15,7 @@ from typing import ClassVar
 import grpc
 import xxhash
 
+from forging import forge_seals
 from tessera import RequestId
 from tessera._wire import admin_pb2
 from tessera._wire import tessera_pb2 as pb
@@ -306,5 +307,6 @@ def change_row(path, key, right, wrong):
         table[end + 1 : end + 5] = hashed(end, salt).to_bytes(4, "little")
         with open(path, "r+b") as file:
             file.write(table)
+        forge_seals(path)
         return True
     return False

@@ -35,6 +35,7 @@ for path in sys.argv[1:]:
         sys.exit(0)
 sys.exit(1)
 PY
+[ "${UNFORGED:-}" = 1 ] || rm "$DIR"/n2/data/current/store/drained/seals # as lib/forging.py does
 $(field 2 argv) 2>/dev/null & pids+=($!); sleep 4
 echo "at first: $(tessera check --range 1 --dry-run 2>/dev/null | grep damaged)"
 

@@ -4,8 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tessera_model::{Cell, Key, Version};
-use tessera_protocol::disk::{StoreBatch, StoreEdit, Writes};
+use tessera_model::{Cell, CellView, Key, Version};
+use tessera_protocol::disk::{Met, StoreBatch, StoreEdit, Writes};
 use tessera_store::Store;
 
 use crate::check::store_of;
@@ -28,9 +28,15 @@ fn stop(dev: &Dev, name: &str) {
 
 /// Changes a row of a node that has stopped, leaves its seal, and starts the node again.
 fn corrupt(dev: &mut Dev, name: &str, key: &str, value: Option<&str>) {
-    let store = Store::open(&store_of(dev, name), &Default::default()).unwrap();
-    let cells = [(Cell::Value(Key::new(key)), value.map(tessera_model::Value::new))];
-    let edits = vec![StoreEdit::WriteBack(Writes::of(Version::default(), cells))];
+    edit(dev, name, StoreEdit::WriteBack(row(key, value)));
+}
+
+fn row(key: &str, value: Option<&str>) -> Writes {
+    Writes::of(Version::default(), [(Cell::Value(Key::new(key)), value.map(tessera_model::Value::new))])
+}
+
+fn edit(dev: &mut Dev, name: &str, edit: StoreEdit) {
+    let (store, edits) = (Store::open(&store_of(dev, name), &Default::default()).unwrap(), vec![edit]);
     store.write(&[StoreBatch { position: store.applied_position(), edits }]).unwrap();
     store.flush().unwrap();
     drop(store);
@@ -122,4 +128,37 @@ fn a_folder_without_seals_is_sealed_under_load_with_no_alarm() {
     dev.stop_last_revived();
     corrupt(&mut dev, "n2", "zebra", Some("spots"));
     assert_eq!(seals(&dev, ""), (9, vec!["n2".into()]));
+}
+
+#[test]
+fn a_replica_that_does_not_add_up_gives_way_to_its_only_fellow() {
+    let mut dev = start(1);
+    dev.run("put alice 100").succeeds();
+    stop(&dev, "n2");
+    corrupt(&mut dev, "n2", "alice", Some("900"));
+    seals(&dev, "--dry-run");
+    dev.signal("n3", Signal::KILL);
+    assert_ne!(dev.spawn(["txn", "if alice >= 500", "add alice -500"]).wait().code, Some(0));
+    let is_repaired = |it: String| it.contains("n2 had a wrong row in range 1, and has been repaired");
+    eventually("it has taken a copy", || is_repaired(dev.run("status").stdout).then_some(()));
+    assert_eq!(dev.run("get alice").succeeds(), "100");
+}
+
+/// As after a mistake in the keeping of seals: every replica has the same row, and has subtracted the wrong one for it.
+#[test]
+fn a_range_whose_seals_are_all_wrong_is_sealed_anew_and_moves() {
+    let mut dev = Dev::start("--nodes 4 --zones 1 --ranges 1");
+    dev.run("put zebra stripes").succeeds();
+    seals(&dev, "");
+    let holders = ["n1", "n2", "n3"];
+    holders.into_iter().for_each(|name| stop(&dev, name));
+    for name in holders {
+        let met = vec![Met::of(CellView::Value(b"zebra"), None)];
+        edit(&mut dev, name, StoreEdit::Rewrite(row("zebra", Some("spots")), met));
+    }
+    eventually("it moves", || (dev.run("range move 1 --from n1 --to n4").code == Some(0)).then_some(()));
+    let shown = metrics(&dev, "n1").unwrap();
+    assert!(shown.lines().any(|it| it.contains("event=\"sealed_anew\"") && !it.ends_with(" 0")), "{shown}");
+    assert!(!dev.run("status").stdout.contains("had a wrong row"));
+    assert_eq!(dev.run("get zebra").succeeds(), "spots");
 }

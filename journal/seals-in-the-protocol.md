@@ -44,3 +44,14 @@ The prototype sent a list of cells and hashes with each attempt, which allocated
 ## The old scripts
 
 With plain rows, 45 of some 250 scripts about wrong rows failed. All but three awaited a halt or a copy that no longer comes, and those three were the wrong answer above. Others passed without reaching their rule. So `plant` now forges the seal, which leaves every old script and mutant as strict as it was, and the new scripts use `corrupt`. The stories on real processes do the same, and are also played unforged wherever that can be staged.
+
+## On real processes
+
+Four nodes and the load shared four cores with other tests, so these show only orders of magnitude. Each is one run at 5,000 transfers a second, with an archive and a tick of 1 s, and passed its audit.
+
+| load | the archive's lag | a move |
+|---|--:|--:|
+| one range of a million accounts, skewed | 0.6 to 0.8 s | 3 s, and the heir stays a witness |
+| two ranges of four million each, and half of all transfers pay one merchant | 4 to 9.5 s, with 26 s of CPU for proofs in all | 47 s: the heir is marked, and waits its 30 s to be compared |
+
+The second is the case of bundles above. A range of 20 GB was not tried.

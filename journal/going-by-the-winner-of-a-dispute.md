@@ -21,6 +21,8 @@ A replica wins if an operator keeps it, or if it is a witness whose check stands
 
 How far a win reaches is journaled, as the taint now is. Renewing it at a restart, as the taint was, would make money: yesterday's winner may have today's wrong row. `an_earlier_win_lets_no_later_attempt_go_by_one_replica` guards that.
 
+The win also covers what taking a word back, and dropping the word of a replica that has left, were built for: their mutants survived under version 10. Both rules stay while version 9 is served, and their scripts now run under both versions.
+
 ## Costs
 
 - For the attempts under way, the winner is believed even if a second witness could be had. That matters only if the winner has a wrong row of its own at that moment, and those attempts are overdue.

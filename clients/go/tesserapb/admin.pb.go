@@ -192,6 +192,58 @@ func (Measure) EnumDescriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
+type Objection int32
+
+const (
+	Objection_OBJECTION_UNSPECIFIED Objection = 0
+	Objection_OBJECTION_CONVICTED   Objection = 1
+	Objection_OBJECTION_OUTVOTED    Objection = 2
+	Objection_OBJECTION_PROVING     Objection = 3
+)
+
+// Enum value maps for Objection.
+var (
+	Objection_name = map[int32]string{
+		0: "OBJECTION_UNSPECIFIED",
+		1: "OBJECTION_CONVICTED",
+		2: "OBJECTION_OUTVOTED",
+		3: "OBJECTION_PROVING",
+	}
+	Objection_value = map[string]int32{
+		"OBJECTION_UNSPECIFIED": 0,
+		"OBJECTION_CONVICTED":   1,
+		"OBJECTION_OUTVOTED":    2,
+		"OBJECTION_PROVING":     3,
+	}
+)
+
+func (x Objection) Enum() *Objection {
+	p := new(Objection)
+	*p = x
+	return p
+}
+
+func (x Objection) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Objection) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessera_v1_admin_proto_enumTypes[3].Descriptor()
+}
+
+func (Objection) Type() protoreflect.EnumType {
+	return &file_tessera_v1_admin_proto_enumTypes[3]
+}
+
+func (x Objection) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Objection.Descriptor instead.
+func (Objection) EnumDescriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
 type Finding int32
 
 const (
@@ -231,11 +283,11 @@ func (x Finding) String() string {
 }
 
 func (Finding) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessera_v1_admin_proto_enumTypes[3].Descriptor()
+	return file_tessera_v1_admin_proto_enumTypes[4].Descriptor()
 }
 
 func (Finding) Type() protoreflect.EnumType {
-	return &file_tessera_v1_admin_proto_enumTypes[3]
+	return &file_tessera_v1_admin_proto_enumTypes[4]
 }
 
 func (x Finding) Number() protoreflect.EnumNumber {
@@ -244,7 +296,7 @@ func (x Finding) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Finding.Descriptor instead.
 func (Finding) EnumDescriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type TunnelRequest struct {
@@ -1779,6 +1831,7 @@ type RangeReport struct {
 	HasOrphans    bool                   `protobuf:"varint,33,opt,name=has_orphans,json=hasOrphans,proto3" json:"has_orphans,omitempty"`
 	Disputes      []*Dispute             `protobuf:"bytes,34,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	DisputedRows  []*DisputedRow         `protobuf:"bytes,35,rep,name=disputed_rows,json=disputedRows,proto3" json:"disputed_rows,omitempty"`
+	Convicted     bool                   `protobuf:"varint,36,opt,name=convicted,proto3" json:"convicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1948,13 @@ func (x *RangeReport) GetDisputedRows() []*DisputedRow {
 		return x.DisputedRows
 	}
 	return nil
+}
+
+func (x *RangeReport) GetConvicted() bool {
+	if x != nil {
+		return x.Convicted
+	}
+	return false
 }
 
 type DisputedRow struct {
@@ -4577,6 +4637,7 @@ type KeptRows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Range         uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	Force         bool                   `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4625,6 +4686,529 @@ func (x *KeptRows) GetRange() uint64 {
 	return 0
 }
 
+func (x *KeptRows) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type ReplicaId struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Range         uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaId) Reset() {
+	*x = ReplicaId{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaId) ProtoMessage() {}
+
+func (x *ReplicaId) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaId.ProtoReflect.Descriptor instead.
+func (*ReplicaId) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ReplicaId) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReplicaId) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+type KeySpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySpan) Reset() {
+	*x = KeySpan{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySpan) ProtoMessage() {}
+
+func (x *KeySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
+func (*KeySpan) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *KeySpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeySpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type StoredRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Version       []byte                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRow) Reset() {
+	*x = StoredRow{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRow) ProtoMessage() {}
+
+func (x *StoredRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRow.ProtoReflect.Descriptor instead.
+func (*StoredRow) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *StoredRow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StoredRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *StoredRow) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+type FlawsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *ReplicaId             `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlawsRequest) Reset() {
+	*x = FlawsRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlawsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlawsRequest) ProtoMessage() {}
+
+func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlawsRequest.ProtoReflect.Descriptor instead.
+func (*FlawsRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *FlawsRequest) GetReplica() *ReplicaId {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+type FlawsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Broken        []*KeySpan             `protobuf:"bytes,1,rep,name=broken,proto3" json:"broken,omitempty"`
+	Holes         []*KeySpan             `protobuf:"bytes,2,rep,name=holes,proto3" json:"holes,omitempty"`
+	Gaps          []*KeySpan             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Objection     Objection              `protobuf:"varint,4,opt,name=objection,proto3,enum=tessera.v1.Objection" json:"objection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlawsResponse) Reset() {
+	*x = FlawsResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlawsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlawsResponse) ProtoMessage() {}
+
+func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlawsResponse.ProtoReflect.Descriptor instead.
+func (*FlawsResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *FlawsResponse) GetBroken() []*KeySpan {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *FlawsResponse) GetHoles() []*KeySpan {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
+func (x *FlawsResponse) GetGaps() []*KeySpan {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *FlawsResponse) GetObjection() Objection {
+	if x != nil {
+		return x.Objection
+	}
+	return Objection_OBJECTION_UNSPECIFIED
+}
+
+type ReadStoredRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *ReplicaId             `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Span          *KeySpan               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStoredRequest) Reset() {
+	*x = ReadStoredRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStoredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStoredRequest) ProtoMessage() {}
+
+func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStoredRequest.ProtoReflect.Descriptor instead.
+func (*ReadStoredRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *ReadStoredRequest) GetReplica() *ReplicaId {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *ReadStoredRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ReadStoredRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ReadStoredResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*StoredRow           `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStoredResponse) Reset() {
+	*x = ReadStoredResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStoredResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStoredResponse) ProtoMessage() {}
+
+func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStoredResponse.ProtoReflect.Descriptor instead.
+func (*ReadStoredResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ReadStoredResponse) GetRows() []*StoredRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ReadStoredResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type MendRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *ReplicaId             `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Spans         []*KeySpan             `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Rows          []*StoredRow           `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Apply         bool                   `protobuf:"varint,4,opt,name=apply,proto3" json:"apply,omitempty"`
+	Force         bool                   `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MendRequest) Reset() {
+	*x = MendRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MendRequest) ProtoMessage() {}
+
+func (x *MendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
+func (*MendRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *MendRequest) GetReplica() *ReplicaId {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *MendRequest) GetSpans() []*KeySpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *MendRequest) GetRows() []*StoredRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *MendRequest) GetApply() bool {
+	if x != nil {
+		return x.Apply
+	}
+	return false
+}
+
+func (x *MendRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type MendResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*KeySpan             `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Changes       []*StoredRow           `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MendResponse) Reset() {
+	*x = MendResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MendResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MendResponse) ProtoMessage() {}
+
+func (x *MendResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MendResponse.ProtoReflect.Descriptor instead.
+func (*MendResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *MendResponse) GetSpans() []*KeySpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *MendResponse) GetChanges() []*StoredRow {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type TrustedLife struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4636,7 +5220,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +5232,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +5245,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -4695,7 +5279,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +5291,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +5304,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -4746,7 +5330,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +5342,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +5355,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -4790,7 +5374,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4802,7 +5386,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4815,7 +5399,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -4835,7 +5419,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +5431,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +5444,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -4889,7 +5473,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +5485,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +5498,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -4955,7 +5539,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +5551,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +5564,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -5007,7 +5591,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5603,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5616,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -5070,7 +5654,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5666,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5679,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -5198,7 +5782,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5794,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5807,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -5243,7 +5827,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5839,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5852,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -5296,7 +5880,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5308,7 +5892,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5905,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -5355,7 +5939,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5367,7 +5951,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5964,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListOutcomesRequest) GetStart() []byte {
@@ -5407,7 +5991,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +6003,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +6016,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListOutcomesResponse) GetEnd() []byte {
@@ -5460,7 +6044,7 @@ type ListedOutcome struct {
 
 func (x *ListedOutcome) Reset() {
 	*x = ListedOutcome{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +6056,7 @@ func (x *ListedOutcome) String() string {
 func (*ListedOutcome) ProtoMessage() {}
 
 func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +6069,7 @@ func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedOutcome.ProtoReflect.Descriptor instead.
 func (*ListedOutcome) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListedOutcome) GetHomeKey() []byte {
@@ -5520,7 +6104,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5532,7 +6116,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5545,7 +6129,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ProveRequest) GetStart() []byte {
@@ -5580,7 +6164,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5592,7 +6176,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5605,7 +6189,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ProveResponse) GetEnd() []byte {
@@ -5642,7 +6226,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5654,7 +6238,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5667,7 +6251,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -5715,7 +6299,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +6311,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +6351,7 @@ type RequestTrace_Span struct {
 
 func (x *RequestTrace_Span) Reset() {
 	*x = RequestTrace_Span{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +6363,7 @@ func (x *RequestTrace_Span) String() string {
 func (*RequestTrace_Span) ProtoMessage() {}
 
 func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5820,7 +6404,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5832,7 +6416,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +6465,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +6477,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5947,7 +6531,7 @@ type ProveResponse_Stretch struct {
 
 func (x *ProveResponse_Stretch) Reset() {
 	*x = ProveResponse_Stretch{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5959,7 +6543,7 @@ func (x *ProveResponse_Stretch) String() string {
 func (*ProveResponse_Stretch) ProtoMessage() {}
 
 func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5972,7 +6556,7 @@ func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*ProveResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85, 0}
 }
 
 func (x *ProveResponse_Stretch) GetStart() []byte {
@@ -6133,7 +6717,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06writer\x18\x03 \x01(\rR\x06writer\":\n" +
 	"\tQuietPeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xb5\x03\n" +
+	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xd3\x03\n" +
 	"\vRangeReport\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x123\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x15.tessera.v1.ConditionR\tcondition\x12\x18\n" +
@@ -6147,7 +6731,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\vhas_orphans\x18! \x01(\bR\n" +
 	"hasOrphans\x12/\n" +
 	"\bdisputes\x18\" \x03(\v2\x13.tessera.v1.DisputeR\bdisputes\x12<\n" +
-	"\rdisputed_rows\x18# \x03(\v2\x17.tessera.v1.DisputedRowR\fdisputedRows\"Z\n" +
+	"\rdisputed_rows\x18# \x03(\v2\x17.tessera.v1.DisputedRowR\fdisputedRows\x12\x1c\n" +
+	"\tconvicted\x18$ \x01(\bR\tconvicted\"Z\n" +
 	"\vDisputedRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x14\n" +
@@ -6362,10 +6947,47 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"trust_life\x18\x06 \x01(\v2\x17.tessera.v1.TrustedLifeH\x00R\ttrustLife\x123\n" +
 	"\tkeep_rows\x18\n" +
 	" \x01(\v2\x14.tessera.v1.KeptRowsH\x00R\bkeepRowsB\b\n" +
-	"\x06ruling\"4\n" +
+	"\x06ruling\"J\n" +
 	"\bKeptRows\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05range\x18\x02 \x01(\x04R\x05range\"Q\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"5\n" +
+	"\tReplicaId\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\"1\n" +
+	"\aKeySpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\\\n" +
+	"\tStoredRow\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\fR\aversionB\b\n" +
+	"\x06_value\"?\n" +
+	"\fFlawsRequest\x12/\n" +
+	"\areplica\x18\x01 \x01(\v2\x15.tessera.v1.ReplicaIdR\areplica\"\xc5\x01\n" +
+	"\rFlawsResponse\x12+\n" +
+	"\x06broken\x18\x01 \x03(\v2\x13.tessera.v1.KeySpanR\x06broken\x12)\n" +
+	"\x05holes\x18\x02 \x03(\v2\x13.tessera.v1.KeySpanR\x05holes\x12'\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x13.tessera.v1.KeySpanR\x04gaps\x123\n" +
+	"\tobjection\x18\x04 \x01(\x0e2\x15.tessera.v1.ObjectionR\tobjection\"\x95\x01\n" +
+	"\x11ReadStoredRequest\x12/\n" +
+	"\areplica\x18\x01 \x01(\v2\x15.tessera.v1.ReplicaIdR\areplica\x12'\n" +
+	"\x04span\x18\x02 \x01(\v2\x13.tessera.v1.KeySpanR\x04span\x12\x1b\n" +
+	"\x06cursor\x18\x03 \x01(\fH\x00R\x06cursor\x88\x01\x01B\t\n" +
+	"\a_cursor\"g\n" +
+	"\x12ReadStoredResponse\x12)\n" +
+	"\x04rows\x18\x01 \x03(\v2\x15.tessera.v1.StoredRowR\x04rows\x12\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\fH\x00R\x06cursor\x88\x01\x01B\t\n" +
+	"\a_cursor\"\xc0\x01\n" +
+	"\vMendRequest\x12/\n" +
+	"\areplica\x18\x01 \x01(\v2\x15.tessera.v1.ReplicaIdR\areplica\x12)\n" +
+	"\x05spans\x18\x02 \x03(\v2\x13.tessera.v1.KeySpanR\x05spans\x12)\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.tessera.v1.StoredRowR\x04rows\x12\x14\n" +
+	"\x05apply\x18\x04 \x01(\bR\x05apply\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\"j\n" +
+	"\fMendResponse\x12)\n" +
+	"\x05spans\x18\x01 \x03(\v2\x13.tessera.v1.KeySpanR\x05spans\x12/\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.tessera.v1.StoredRowR\achanges\"Q\n" +
 	"\vTrustedLife\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x1a\n" +
@@ -6480,13 +7102,18 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x13MEASURE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MEASURE_REQUESTS\x10\x01\x12\x10\n" +
 	"\fMEASURE_ROWS\x10\x02\x12\x11\n" +
-	"\rMEASURE_BYTES\x10\x03*w\n" +
+	"\rMEASURE_BYTES\x10\x03*n\n" +
+	"\tObjection\x12\x19\n" +
+	"\x15OBJECTION_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13OBJECTION_CONVICTED\x10\x01\x12\x16\n" +
+	"\x12OBJECTION_OUTVOTED\x10\x02\x12\x15\n" +
+	"\x11OBJECTION_PROVING\x10\x03*w\n" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xd6\v\n" +
+	"\x10FINDING_DISPUTED\x10\x042\x9c\r\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -6511,7 +7138,11 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"FindWrites\x12\x1d.tessera.v1.FindWritesRequest\x1a\x1e.tessera.v1.FindWritesResponse\x12H\n" +
 	"\tWriteBase\x12\x1c.tessera.v1.WriteBaseRequest\x1a\x1d.tessera.v1.WriteBaseResponse\x129\n" +
 	"\x04Load\x12\x17.tessera.v1.LoadRequest\x1a\x18.tessera.v1.LoadResponse\x12<\n" +
-	"\x05Purge\x12\x18.tessera.v1.PurgeRequest\x1a\x19.tessera.v1.PurgeResponse2N\n" +
+	"\x05Purge\x12\x18.tessera.v1.PurgeRequest\x1a\x19.tessera.v1.PurgeResponse\x12<\n" +
+	"\x05Flaws\x12\x18.tessera.v1.FlawsRequest\x1a\x19.tessera.v1.FlawsResponse\x12K\n" +
+	"\n" +
+	"ReadStored\x12\x1d.tessera.v1.ReadStoredRequest\x1a\x1e.tessera.v1.ReadStoredResponse\x129\n" +
+	"\x04Mend\x12\x17.tessera.v1.MendRequest\x1a\x18.tessera.v1.MendResponse2N\n" +
 	"\aGateway\x12C\n" +
 	"\x06Tunnel\x12\x19.tessera.v1.TunnelRequest\x1a\x1a.tessera.v1.TunnelResponse(\x010\x01B@\n" +
 	"\n" +
@@ -6529,205 +7160,234 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tessera_v1_admin_proto_rawDescData
 }
 
-var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),             // 0: tessera.v1.DisputeState
 	(Condition)(0),                // 1: tessera.v1.Condition
 	(Measure)(0),                  // 2: tessera.v1.Measure
-	(Finding)(0),                  // 3: tessera.v1.Finding
-	(*TunnelRequest)(nil),         // 4: tessera.v1.TunnelRequest
-	(*TunnelResponse)(nil),        // 5: tessera.v1.TunnelResponse
-	(*Profile)(nil),               // 6: tessera.v1.Profile
-	(*IdentifyRequest)(nil),       // 7: tessera.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 8: tessera.v1.IdentifyResponse
-	(*FoundRequest)(nil),          // 9: tessera.v1.FoundRequest
-	(*FoundResponse)(nil),         // 10: tessera.v1.FoundResponse
-	(*RoutingRequest)(nil),        // 11: tessera.v1.RoutingRequest
-	(*RoutingResponse)(nil),       // 12: tessera.v1.RoutingResponse
-	(*NodeRoute)(nil),             // 13: tessera.v1.NodeRoute
-	(*RangeRoute)(nil),            // 14: tessera.v1.RangeRoute
-	(*StatusRequest)(nil),         // 15: tessera.v1.StatusRequest
-	(*StatusResponse)(nil),        // 16: tessera.v1.StatusResponse
-	(*ReportRequest)(nil),         // 17: tessera.v1.ReportRequest
-	(*ReportResponse)(nil),        // 18: tessera.v1.ReportResponse
-	(*HotKey)(nil),                // 19: tessera.v1.HotKey
-	(*ArchiveReport)(nil),         // 20: tessera.v1.ArchiveReport
-	(*ArchivedSpan)(nil),          // 21: tessera.v1.ArchivedSpan
-	(*Base)(nil),                  // 22: tessera.v1.Base
-	(*QuietPeer)(nil),             // 23: tessera.v1.QuietPeer
-	(*RangeReport)(nil),           // 24: tessera.v1.RangeReport
-	(*DisputedRow)(nil),           // 25: tessera.v1.DisputedRow
-	(*Dispute)(nil),               // 26: tessera.v1.Dispute
-	(*CopyProgress)(nil),          // 27: tessera.v1.CopyProgress
-	(*StuckRequest)(nil),          // 28: tessera.v1.StuckRequest
-	(*StuckResponse)(nil),         // 29: tessera.v1.StuckResponse
-	(*StuckAttempt)(nil),          // 30: tessera.v1.StuckAttempt
-	(*TraceRequest)(nil),          // 31: tessera.v1.TraceRequest
-	(*TraceResponse)(nil),         // 32: tessera.v1.TraceResponse
-	(*RequestTrace)(nil),          // 33: tessera.v1.RequestTrace
-	(*TimeSpent)(nil),             // 34: tessera.v1.TimeSpent
-	(*WaitsRequest)(nil),          // 35: tessera.v1.WaitsRequest
-	(*WaitsResponse)(nil),         // 36: tessera.v1.WaitsResponse
-	(*TopRequest)(nil),            // 37: tessera.v1.TopRequest
-	(*TopResponse)(nil),           // 38: tessera.v1.TopResponse
-	(*Usage)(nil),                 // 39: tessera.v1.Usage
-	(*TopEntry)(nil),              // 40: tessera.v1.TopEntry
-	(*ChangeRequest)(nil),         // 41: tessera.v1.ChangeRequest
-	(*Archive)(nil),               // 42: tessera.v1.Archive
-	(*StopBackup)(nil),            // 43: tessera.v1.StopBackup
-	(*PurgeRequest)(nil),          // 44: tessera.v1.PurgeRequest
-	(*PurgeResponse)(nil),         // 45: tessera.v1.PurgeResponse
-	(*ProbeArchiveRequest)(nil),   // 46: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil),  // 47: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),         // 48: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),        // 49: tessera.v1.CutNowResponse
-	(*ConfirmCutRequest)(nil),     // 50: tessera.v1.ConfirmCutRequest
-	(*ConfirmCutResponse)(nil),    // 51: tessera.v1.ConfirmCutResponse
-	(*FindWritesRequest)(nil),     // 52: tessera.v1.FindWritesRequest
-	(*FindWritesResponse)(nil),    // 53: tessera.v1.FindWritesResponse
-	(*Region)(nil),                // 54: tessera.v1.Region
-	(*WriteBaseRequest)(nil),      // 55: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),     // 56: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),           // 57: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),           // 58: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),          // 59: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),        // 60: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),       // 61: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),       // 62: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),              // 63: tessera.v1.KeptRows
-	(*TrustedLife)(nil),           // 64: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),          // 65: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),               // 66: tessera.v1.Orphans
-	(*OverruleResponse)(nil),      // 67: tessera.v1.OverruleResponse
-	(*Finalize)(nil),              // 68: tessera.v1.Finalize
-	(*MoveRange)(nil),             // 69: tessera.v1.MoveRange
-	(*CancelMove)(nil),            // 70: tessera.v1.CancelMove
-	(*MergeRanges)(nil),           // 71: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),        // 72: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),        // 73: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),        // 74: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),       // 75: tessera.v1.CompareResponse
-	(*ListOutcomesRequest)(nil),   // 76: tessera.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),  // 77: tessera.v1.ListOutcomesResponse
-	(*ListedOutcome)(nil),         // 78: tessera.v1.ListedOutcome
-	(*ProveRequest)(nil),          // 79: tessera.v1.ProveRequest
-	(*ProveResponse)(nil),         // 80: tessera.v1.ProveResponse
-	(*ComparedReplica)(nil),       // 81: tessera.v1.ComparedReplica
-	nil,                           // 82: tessera.v1.ReportResponse.CountersEntry
-	nil,                           // 83: tessera.v1.ReportResponse.AnswersEntry
-	nil,                           // 84: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),       // 85: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Span)(nil),     // 86: tessera.v1.RequestTrace.Span
-	(*RequestTrace_Attempt)(nil),  // 87: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),    // 88: tessera.v1.RequestTrace.Event
-	(*ProveResponse_Stretch)(nil), // 89: tessera.v1.ProveResponse.Stretch
+	(Objection)(0),                // 3: tessera.v1.Objection
+	(Finding)(0),                  // 4: tessera.v1.Finding
+	(*TunnelRequest)(nil),         // 5: tessera.v1.TunnelRequest
+	(*TunnelResponse)(nil),        // 6: tessera.v1.TunnelResponse
+	(*Profile)(nil),               // 7: tessera.v1.Profile
+	(*IdentifyRequest)(nil),       // 8: tessera.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 9: tessera.v1.IdentifyResponse
+	(*FoundRequest)(nil),          // 10: tessera.v1.FoundRequest
+	(*FoundResponse)(nil),         // 11: tessera.v1.FoundResponse
+	(*RoutingRequest)(nil),        // 12: tessera.v1.RoutingRequest
+	(*RoutingResponse)(nil),       // 13: tessera.v1.RoutingResponse
+	(*NodeRoute)(nil),             // 14: tessera.v1.NodeRoute
+	(*RangeRoute)(nil),            // 15: tessera.v1.RangeRoute
+	(*StatusRequest)(nil),         // 16: tessera.v1.StatusRequest
+	(*StatusResponse)(nil),        // 17: tessera.v1.StatusResponse
+	(*ReportRequest)(nil),         // 18: tessera.v1.ReportRequest
+	(*ReportResponse)(nil),        // 19: tessera.v1.ReportResponse
+	(*HotKey)(nil),                // 20: tessera.v1.HotKey
+	(*ArchiveReport)(nil),         // 21: tessera.v1.ArchiveReport
+	(*ArchivedSpan)(nil),          // 22: tessera.v1.ArchivedSpan
+	(*Base)(nil),                  // 23: tessera.v1.Base
+	(*QuietPeer)(nil),             // 24: tessera.v1.QuietPeer
+	(*RangeReport)(nil),           // 25: tessera.v1.RangeReport
+	(*DisputedRow)(nil),           // 26: tessera.v1.DisputedRow
+	(*Dispute)(nil),               // 27: tessera.v1.Dispute
+	(*CopyProgress)(nil),          // 28: tessera.v1.CopyProgress
+	(*StuckRequest)(nil),          // 29: tessera.v1.StuckRequest
+	(*StuckResponse)(nil),         // 30: tessera.v1.StuckResponse
+	(*StuckAttempt)(nil),          // 31: tessera.v1.StuckAttempt
+	(*TraceRequest)(nil),          // 32: tessera.v1.TraceRequest
+	(*TraceResponse)(nil),         // 33: tessera.v1.TraceResponse
+	(*RequestTrace)(nil),          // 34: tessera.v1.RequestTrace
+	(*TimeSpent)(nil),             // 35: tessera.v1.TimeSpent
+	(*WaitsRequest)(nil),          // 36: tessera.v1.WaitsRequest
+	(*WaitsResponse)(nil),         // 37: tessera.v1.WaitsResponse
+	(*TopRequest)(nil),            // 38: tessera.v1.TopRequest
+	(*TopResponse)(nil),           // 39: tessera.v1.TopResponse
+	(*Usage)(nil),                 // 40: tessera.v1.Usage
+	(*TopEntry)(nil),              // 41: tessera.v1.TopEntry
+	(*ChangeRequest)(nil),         // 42: tessera.v1.ChangeRequest
+	(*Archive)(nil),               // 43: tessera.v1.Archive
+	(*StopBackup)(nil),            // 44: tessera.v1.StopBackup
+	(*PurgeRequest)(nil),          // 45: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),         // 46: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),   // 47: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil),  // 48: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),         // 49: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),        // 50: tessera.v1.CutNowResponse
+	(*ConfirmCutRequest)(nil),     // 51: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),    // 52: tessera.v1.ConfirmCutResponse
+	(*FindWritesRequest)(nil),     // 53: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),    // 54: tessera.v1.FindWritesResponse
+	(*Region)(nil),                // 55: tessera.v1.Region
+	(*WriteBaseRequest)(nil),      // 56: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),     // 57: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),           // 58: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),           // 59: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),          // 60: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),        // 61: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),       // 62: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),       // 63: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),              // 64: tessera.v1.KeptRows
+	(*ReplicaId)(nil),             // 65: tessera.v1.ReplicaId
+	(*KeySpan)(nil),               // 66: tessera.v1.KeySpan
+	(*StoredRow)(nil),             // 67: tessera.v1.StoredRow
+	(*FlawsRequest)(nil),          // 68: tessera.v1.FlawsRequest
+	(*FlawsResponse)(nil),         // 69: tessera.v1.FlawsResponse
+	(*ReadStoredRequest)(nil),     // 70: tessera.v1.ReadStoredRequest
+	(*ReadStoredResponse)(nil),    // 71: tessera.v1.ReadStoredResponse
+	(*MendRequest)(nil),           // 72: tessera.v1.MendRequest
+	(*MendResponse)(nil),          // 73: tessera.v1.MendResponse
+	(*TrustedLife)(nil),           // 74: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),          // 75: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),               // 76: tessera.v1.Orphans
+	(*OverruleResponse)(nil),      // 77: tessera.v1.OverruleResponse
+	(*Finalize)(nil),              // 78: tessera.v1.Finalize
+	(*MoveRange)(nil),             // 79: tessera.v1.MoveRange
+	(*CancelMove)(nil),            // 80: tessera.v1.CancelMove
+	(*MergeRanges)(nil),           // 81: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),        // 82: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),        // 83: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),        // 84: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),       // 85: tessera.v1.CompareResponse
+	(*ListOutcomesRequest)(nil),   // 86: tessera.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),  // 87: tessera.v1.ListOutcomesResponse
+	(*ListedOutcome)(nil),         // 88: tessera.v1.ListedOutcome
+	(*ProveRequest)(nil),          // 89: tessera.v1.ProveRequest
+	(*ProveResponse)(nil),         // 90: tessera.v1.ProveResponse
+	(*ComparedReplica)(nil),       // 91: tessera.v1.ComparedReplica
+	nil,                           // 92: tessera.v1.ReportResponse.CountersEntry
+	nil,                           // 93: tessera.v1.ReportResponse.AnswersEntry
+	nil,                           // 94: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),       // 95: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),     // 96: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil),  // 97: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),    // 98: tessera.v1.RequestTrace.Event
+	(*ProveResponse_Stretch)(nil), // 99: tessera.v1.ProveResponse.Stretch
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
-	6,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
-	13, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
-	14, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	82, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
-	23, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
-	24, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	83, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
-	20, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	84, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
-	19, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
-	21, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
-	22, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
+	7,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
+	14, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
+	15, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
+	92, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	24, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
+	25, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
+	93, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	21, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
+	94, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	20, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
+	22, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
+	23, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
 	1,  // 12: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
-	27, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
-	26, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
-	25, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
+	28, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
+	27, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
+	26, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
 	0,  // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
-	30, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	85, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
-	33, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
-	34, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	87, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	86, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
-	34, // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
-	34, // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
+	31, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
+	95, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	34, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
+	35, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
+	97, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	96, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	35, // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
+	35, // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
 	2,  // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
-	39, // 26: tessera.v1.TopResponse.total:type_name -> tessera.v1.Usage
-	40, // 27: tessera.v1.TopResponse.callers:type_name -> tessera.v1.TopEntry
-	40, // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
-	40, // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
-	39, // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
-	69, // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	70, // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	71, // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	72, // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	68, // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	42, // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
-	43, // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
-	42, // 38: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	42, // 39: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	54, // 40: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
-	54, // 41: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
-	54, // 42: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
-	58, // 43: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	66, // 44: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	65, // 45: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	64, // 46: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	63, // 47: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	81, // 48: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	78, // 49: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
-	89, // 50: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
-	3,  // 51: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	88, // 52: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	7,  // 53: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	9,  // 54: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	11, // 55: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	15, // 56: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	17, // 57: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	28, // 58: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	31, // 59: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	35, // 60: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	37, // 61: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
-	41, // 62: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	60, // 63: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	62, // 64: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	74, // 65: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	79, // 66: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
-	76, // 67: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
-	46, // 68: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	48, // 69: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	50, // 70: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	52, // 71: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	55, // 72: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	57, // 73: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	44, // 74: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	4,  // 75: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	8,  // 76: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	10, // 77: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	12, // 78: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	16, // 79: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	18, // 80: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	29, // 81: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	32, // 82: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	36, // 83: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	38, // 84: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	73, // 85: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	61, // 86: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	67, // 87: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	75, // 88: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	80, // 89: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
-	77, // 90: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
-	47, // 91: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	49, // 92: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	51, // 93: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	53, // 94: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	56, // 95: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	59, // 96: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	45, // 97: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	5,  // 98: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	76, // [76:99] is the sub-list for method output_type
-	53, // [53:76] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 26: tessera.v1.TopResponse.total:type_name -> tessera.v1.Usage
+	41, // 27: tessera.v1.TopResponse.callers:type_name -> tessera.v1.TopEntry
+	41, // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
+	41, // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
+	40, // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
+	79, // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	80, // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	81, // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	82, // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	78, // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	43, // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	44, // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	43, // 38: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	43, // 39: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
+	55, // 40: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
+	55, // 41: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
+	55, // 42: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
+	59, // 43: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	76, // 44: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	75, // 45: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	74, // 46: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	64, // 47: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	65, // 48: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
+	66, // 49: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
+	66, // 50: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
+	66, // 51: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
+	3,  // 52: tessera.v1.FlawsResponse.objection:type_name -> tessera.v1.Objection
+	65, // 53: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
+	66, // 54: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
+	67, // 55: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
+	65, // 56: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
+	66, // 57: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
+	67, // 58: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
+	66, // 59: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
+	67, // 60: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
+	91, // 61: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	88, // 62: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
+	99, // 63: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
+	4,  // 64: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	98, // 65: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	8,  // 66: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	10, // 67: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	12, // 68: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	16, // 69: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	18, // 70: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	29, // 71: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	32, // 72: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	36, // 73: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	38, // 74: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
+	42, // 75: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	61, // 76: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	63, // 77: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	84, // 78: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	89, // 79: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
+	86, // 80: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	47, // 81: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	49, // 82: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	51, // 83: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	53, // 84: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	56, // 85: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	58, // 86: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	45, // 87: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	68, // 88: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
+	70, // 89: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
+	72, // 90: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
+	5,  // 91: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	9,  // 92: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	11, // 93: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	13, // 94: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	17, // 95: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	19, // 96: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	30, // 97: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	33, // 98: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	37, // 99: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	39, // 100: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	83, // 101: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	62, // 102: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	77, // 103: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	85, // 104: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	90, // 105: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
+	87, // 106: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	48, // 107: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	50, // 108: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	52, // 109: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	54, // 110: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	57, // 111: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	60, // 112: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	46, // 113: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	69, // 114: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
+	71, // 115: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
+	73, // 116: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
+	6,  // 117: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	92, // [92:118] is the sub-list for method output_type
+	66, // [66:92] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -6772,16 +7432,19 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[62].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[77].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[84].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[86].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[93].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   86,
+			NumEnums:      5,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -41,6 +41,9 @@ const (
 	Admin_WriteBase_FullMethodName    = "/tessera.v1.Admin/WriteBase"
 	Admin_Load_FullMethodName         = "/tessera.v1.Admin/Load"
 	Admin_Purge_FullMethodName        = "/tessera.v1.Admin/Purge"
+	Admin_Flaws_FullMethodName        = "/tessera.v1.Admin/Flaws"
+	Admin_ReadStored_FullMethodName   = "/tessera.v1.Admin/ReadStored"
+	Admin_Mend_FullMethodName         = "/tessera.v1.Admin/Mend"
 )
 
 // AdminClient is the client API for Admin service.
@@ -69,6 +72,9 @@ type AdminClient interface {
 	WriteBase(ctx context.Context, in *WriteBaseRequest, opts ...grpc.CallOption) (*WriteBaseResponse, error)
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeResponse, error)
+	Flaws(ctx context.Context, in *FlawsRequest, opts ...grpc.CallOption) (*FlawsResponse, error)
+	ReadStored(ctx context.Context, in *ReadStoredRequest, opts ...grpc.CallOption) (*ReadStoredResponse, error)
+	Mend(ctx context.Context, in *MendRequest, opts ...grpc.CallOption) (*MendResponse, error)
 }
 
 type adminClient struct {
@@ -299,6 +305,36 @@ func (c *adminClient) Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) Flaws(ctx context.Context, in *FlawsRequest, opts ...grpc.CallOption) (*FlawsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FlawsResponse)
+	err := c.cc.Invoke(ctx, Admin_Flaws_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ReadStored(ctx context.Context, in *ReadStoredRequest, opts ...grpc.CallOption) (*ReadStoredResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadStoredResponse)
+	err := c.cc.Invoke(ctx, Admin_ReadStored_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Mend(ctx context.Context, in *MendRequest, opts ...grpc.CallOption) (*MendResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MendResponse)
+	err := c.cc.Invoke(ctx, Admin_Mend_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -325,6 +361,9 @@ type AdminServer interface {
 	WriteBase(context.Context, *WriteBaseRequest) (*WriteBaseResponse, error)
 	Load(context.Context, *LoadRequest) (*LoadResponse, error)
 	Purge(context.Context, *PurgeRequest) (*PurgeResponse, error)
+	Flaws(context.Context, *FlawsRequest) (*FlawsResponse, error)
+	ReadStored(context.Context, *ReadStoredRequest) (*ReadStoredResponse, error)
+	Mend(context.Context, *MendRequest) (*MendResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -400,6 +439,15 @@ func (UnimplementedAdminServer) Load(context.Context, *LoadRequest) (*LoadRespon
 }
 func (UnimplementedAdminServer) Purge(context.Context, *PurgeRequest) (*PurgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Purge not implemented")
+}
+func (UnimplementedAdminServer) Flaws(context.Context, *FlawsRequest) (*FlawsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Flaws not implemented")
+}
+func (UnimplementedAdminServer) ReadStored(context.Context, *ReadStoredRequest) (*ReadStoredResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadStored not implemented")
+}
+func (UnimplementedAdminServer) Mend(context.Context, *MendRequest) (*MendResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Mend not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -818,6 +866,60 @@ func _Admin_Purge_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Flaws_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FlawsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Flaws(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Flaws_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Flaws(ctx, req.(*FlawsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ReadStored_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadStoredRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReadStored(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReadStored_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReadStored(ctx, req.(*ReadStoredRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Mend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MendRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Mend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Mend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Mend(ctx, req.(*MendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -912,6 +1014,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Purge",
 			Handler:    _Admin_Purge_Handler,
+		},
+		{
+			MethodName: "Flaws",
+			Handler:    _Admin_Flaws_Handler,
+		},
+		{
+			MethodName: "ReadStored",
+			Handler:    _Admin_ReadStored_Handler,
+		},
+		{
+			MethodName: "Mend",
+			Handler:    _Admin_Mend_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

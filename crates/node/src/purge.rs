@@ -148,7 +148,17 @@ impl<'a> Purge<'a> {
         &self,
         work: impl FnOnce(&Disk) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.node.command(|sender| Command::Purge(Box::new(|disk| _ = sender.send(work(disk))))).await?
+        self.node.on_disk(work).await?
+    }
+}
+
+impl Handle {
+    /// Runs an operator's work on the thread of purges, where no transaction waits for it.
+    pub(crate) async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Disk) -> T + Send + 'static,
+    ) -> std::result::Result<T, NotRunning> {
+        self.command(|sender| Command::Purge(Box::new(|disk| _ = sender.send(work(disk))))).await
     }
 }
 

@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::codegen::http::request;
 use tonic::metadata::MetadataMap;
 
-use crate::admin::{archive, change, overrule, prove, purge, restore};
+use crate::admin::{archive, change, mending, overrule, prove, purge, restore};
 use crate::audit::{self, Action, Calls};
 use crate::grpc::{Call, QUESTION_BYTES_MAX, Services, ask};
 use crate::store::Store;
@@ -41,7 +41,7 @@ impl Rule {
     pub fn of(path: &str) -> (Self, usize) {
         let rule = match path.rsplit_once('/').unwrap_or_default() {
             ("/tessera.v1.Store", _) => return (Self::Store, REQUEST_BATCH_BYTES_MAX),
-            ("/tessera.v1.Admin", method @ ("Found" | "Load")) => {
+            ("/tessera.v1.Admin", method @ ("Found" | "Load" | "Mend")) => {
                 return (Self::of_admin(method), ADMIN_BYTES_MAX);
             }
             ("/tessera.v1.Admin", method) => Self::of_admin(method),
@@ -59,12 +59,14 @@ impl Rule {
         match method {
             "Routing" => Self::Question(Privilege::Locate),
             "Identify" | "Status" | "Report" | "Top" => Self::Question(Privilege::Watch),
-            "Stuck" | "Trace" | "Waits" => Self::Question(Privilege::Inspect),
+            "Stuck" | "Trace" | "Waits" | "Flaws" => Self::Question(Privilege::Inspect),
             // A member that does not confirm a removal loses its disk, which a stalled log must not cause.
             "Confirm" => Self::Question(Privilege::Administer),
             "Found" => Self::Action(One, |_| Ok("init".into())),
             "Change" => Self::Action(One, |it| Ok(change::describe(&Message::decode(it)?))),
             "Overrule" => Self::Action(One, |it| Ok(overrule::describe(&Message::decode(it)?))),
+            "ReadStored" => Self::Action(Many, |_| Ok("range mend, reading rows".into())),
+            "Mend" => Self::Action(One, |it| Ok(mending::describe(&Message::decode(it)?))),
             "Purge" => Self::Action(One, |it| Ok(purge::describe(&Message::decode(it)?))),
             "ProbeArchive" => Self::Action(One, |it| Ok(archive::describe_probe(Message::decode(it)?))),
             "Compare" => Self::Action(Many, |_| Ok("check".into())),

@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde_json::json;
 use tessera_api::pb::overrule_request::Ruling;
 use tessera_api::pb::{self, DisputeState};
+use tessera_map::Member;
 use tessera_model::{RangeId, Timestamp};
 
 use crate::alarms::overrule;
@@ -14,13 +15,15 @@ use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::founding::now;
-use crate::output::{escape, some_of};
+use crate::mend::Replica;
+use crate::output::{escape, note, some_of};
 
 /// For how long a dispute that has ended is still shown.
 const SHOWN_FOR: Duration = Duration::from_hours(24);
 const KEYS_MAX: usize = 4;
+const POLL: Duration = Duration::from_millis(200);
 
-/// One sentence for each attempt, as the replica tells it that has come furthest.
+/// One sentence for each attempt, as the replica tells it that has come furthest, and one for each replica that may need a mend.
 pub fn alarms(reports: &Reports) -> Vec<String> {
     let mut all = Vec::from_iter(reports.values().flat_map(|report| &report.ranges).flat_map(|replica| {
         replica.disputes.iter().map(|dispute| (&dispute.attempt, (replica.range, dispute)))
@@ -29,7 +32,28 @@ pub fn alarms(reports: &Reports) -> Vec<String> {
     BTreeMap::from_iter(all)
         .into_values()
         .filter_map(|(range, dispute)| alarm(reports, range, dispute))
+        .chain(
+            reports.values().flat_map(|report| report.ranges.iter().filter_map(|it| flaw(&report.name, it))),
+        )
+        .map(|words| format!("{words}; see \"Replicas differ\" in docs/troubleshooting.md"))
         .collect()
+}
+
+fn flaw(name: &str, replica: &pb::RangeReport) -> Option<String> {
+    let (range, has_halted) = (replica.range, replica.condition() == pb::Condition::Disputed);
+    let is_in_dispute = replica.disputes.iter().any(|dispute| dispute.state() == DisputeState::Open);
+    let state = match (replica.convicted, has_halted) {
+        (true, false) => {
+            return Some(format!("rows of {name} in range {range} do not add up, and are being compared"));
+        }
+        (true, true) => "its rows do not add up",
+        (false, true) if !is_in_dispute => "it is outvoted, and no replica can give it a copy",
+        (false, _) => return None,
+    };
+    Some(format!(
+        "range {range} has halted on {name}, and {state}. Bring back any replica that is absent, or run \
+         `tessera range mend {range}`"
+    ))
 }
 
 fn alarm(reports: &Reports, range: u64, dispute: &pb::Dispute) -> Option<String> {
@@ -65,7 +89,7 @@ fn alarm(reports: &Reports, range: u64, dispute: &pb::Dispute) -> Option<String>
         }
         _ => return None,
     };
-    Some(format!("{words}; see \"Replicas differ\" in docs/troubleshooting.md"))
+    Some(words)
 }
 
 /// A sentence for each of the first few keys at which the replicas of a halted range hold different values.
@@ -87,14 +111,19 @@ fn values(reports: &Reports, range: u64) -> String {
     sentences.collect()
 }
 
-pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, common: &Common) -> Result<()> {
-    let node = cluster.node(name)?.id;
-    if !cluster.range(range)?.holders().contains(&node) {
+pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, force: bool, common: &Common) -> Result<()> {
+    let member = cluster.node(name)?;
+    if !cluster.range(range)?.holders().contains(&member.id) {
         return Err(cluster.refusal(format!("{name} holds no replica of range {range}")));
     }
-    if !overrule(cluster, &[node], Ruling::KeepRows(pb::KeptRows { name: name.into(), range: range.0 }))
-        .await?
-    {
+    if !force && let Some(objection) = objection(cluster, member, range).await {
+        return Err(Exit::Refused.because(format!(
+            "{name} {objection}, so keeping it can make money or undo confirmed writes, and nothing was changed. \
+             Keep another node, or try `tessera range mend {range}`. As a last resort, add --force"
+        )));
+    }
+    let ruling = Ruling::KeepRows(pb::KeptRows { name: name.into(), range: range.0, force });
+    if !overrule(cluster, &[member.id], ruling).await? {
         return Err(Exit::Refused.because(format!(
             "range {range} has not halted on {name} over replicas that differ, or {name} lacks some of its rows, \
              so nothing was changed; see `tessera status`"
@@ -108,4 +137,21 @@ pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, common: &Common
         ),
     );
     Ok(())
+}
+
+/// Waits for the replica's proof. This only gives the reason: a node that does not answer here refuses by itself.
+async fn objection(cluster: &Cluster, member: &Member, range: RangeId) -> Option<&'static str> {
+    let mut has_waited = false;
+    loop {
+        match Replica::of(cluster, member, range).await.ok()?.flaws.objection() {
+            pb::Objection::Unspecified => return None,
+            pb::Objection::Convicted => return Some("has rows that do not add up to their seals"),
+            pb::Objection::Outvoted => return Some("has been outvoted"),
+            pb::Objection::Proving if std::mem::replace(&mut has_waited, true) => {}
+            pb::Objection::Proving => {
+                note(format_args!("waiting for {} to add up its rows", member.profile.name))
+            }
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }

@@ -57,12 +57,21 @@ pub enum Command {
         /// If it has halted because its replicas differ: the node whose rows are right. The others take a copy
         #[arg(long, value_name = "NODE")]
         keep: Option<String>,
+        /// Keep it although its rows do not add up, or others have outvoted it. That can make money or undo confirmed writes
+        #[arg(long, requires = "keep")]
+        force: bool,
     },
+    /// Give a replica with wrong or lost rows those of another that match its own checksums
+    ///
+    /// It is for a range in which no replica can give a copy. The rows may come from one that is behind or outvoted. The
+    /// command exits with 0 only once it has read them back.
+    #[command(after_help = "Examples:\n  tessera range mend 3\n  tessera range mend 3 --apply")]
+    Mend(crate::mend::Options),
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     let cluster = &mut match command {
-        Command::Resume { .. } => Cluster::newest(&common.addr).await?,
+        Command::Resume { .. } | Command::Mend(_) => Cluster::newest(&common.addr).await?,
         _ => Cluster::current(&common.addr).await?,
     };
     let began = Instant::now();
@@ -81,10 +90,11 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
             let absorbed = merge(cluster, &range).await?;
             (range.span.start, format!("merged with range {absorbed}"))
         }
-        Command::Resume { id, keep: Some(name) } => {
-            return crate::disputes::keep(cluster, RangeId(id), &name, common).await;
+        Command::Resume { id, keep: Some(name), force } => {
+            return crate::disputes::keep(cluster, RangeId(id), &name, force, common).await;
         }
-        Command::Resume { id, keep: None } => return alarms::resume(cluster, RangeId(id), common).await,
+        Command::Mend(options) => return crate::mend::run(cluster, options, common).await,
+        Command::Resume { id, keep: None, .. } => return alarms::resume(cluster, RangeId(id), common).await,
         Command::Cancel { id } => {
             let range = cluster.range(RangeId(id))?;
             cancel(cluster, &range).await?;

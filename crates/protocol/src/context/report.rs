@@ -108,6 +108,8 @@ pub enum Event {
     ProofFailed,
     /// They were equal to a fellow's all the same, or an operator has kept them.
     SealedAnew,
+    /// An operator has given a replica rows with which it adds up.
+    Mended,
     /// The lanes have run side by side.
     TurnForked,
     /// A replica has taken a message meanwhile.

@@ -18,6 +18,8 @@ pub enum Overrule {
     Resume(RangeId),
     /// The range is [disputed](crate::context::report::Condition::Disputed), and goes on with this node's rows.
     KeepRows(RangeId),
+    /// The same, whatever the [objection](crate::mend::Objection).
+    KeepRowsByForce(RangeId),
     /// The attempt ends with no effect, wherever it waits for a part that another range has lost.
     EndOrphan(AttemptId),
 }

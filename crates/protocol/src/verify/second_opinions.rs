@@ -30,6 +30,11 @@ impl SecondOpinions {
         }
     }
 
+    /// Whether the whole range has added up since the dispute began.
+    pub fn has_proved_all(&self) -> bool {
+        self.dispute.as_ref().is_some_and(|(_, proofs)| proofs.iter().all(Proof::has_passed))
+    }
+
     /// A question that is repeated gets no second proof.
     pub fn on_asked(&mut self, asker: NodeId, nonce: u64, proof: impl FnOnce() -> Proof) -> Opinion {
         self.asked.retain(|it| it.asker != asker || it.nonce == nonce);

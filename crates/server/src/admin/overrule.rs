@@ -29,8 +29,12 @@ pub async fn obey(
             Overrule::Reinstate(IncarnationId(label))
         }
         Some(Ruling::Resume(range)) => Overrule::Resume(RangeId(range)),
-        Some(Ruling::KeepRows(pb::KeptRows { name, range })) if name == me => {
-            Overrule::KeepRows(RangeId(range))
+        Some(Ruling::KeepRows(pb::KeptRows { name, range, force })) if name == me => {
+            if force {
+                Overrule::KeepRowsByForce(RangeId(range))
+            } else {
+                Overrule::KeepRows(RangeId(range))
+            }
         }
         Some(Ruling::EndOrphans(pb::Orphans { attempts })) => return end_orphans(node, &attempts).await,
         Some(Ruling::TrustLife(_) | Ruling::Reinstate(_) | Ruling::KeepRows(_)) | None => {
@@ -59,7 +63,9 @@ pub fn describe(request: &pb::OverruleRequest) -> String {
         Some(Ruling::TrustLife(it)) => format!("node trust {} --life {}", it.name, it.life),
         Some(Ruling::Reinstate(it)) => format!("node trust {} --set-aside {}", it.name, it.label),
         Some(Ruling::Resume(range)) => format!("range resume {range}"),
-        Some(Ruling::KeepRows(it)) => format!("range resume {} --keep {}", it.range, it.name),
+        Some(Ruling::KeepRows(it)) => {
+            format!("range resume {} --keep {}{}", it.range, it.name, if it.force { " --force" } else { "" })
+        }
         Some(Ruling::EndOrphans(it)) => format!("range resume, ending {} orphans", it.attempts.len()),
         None => "an unknown ruling".into(),
     }

@@ -14,7 +14,7 @@ use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};
 
 const HOLDERS: [&str; 5] = ["n2", "oncall", "wallet", "reader", "feed1"];
 /// The calls that are not logged, each with how many of the holders may make it.
-const QUESTIONS: [(&str, usize); 10] = [
+const QUESTIONS: [(&str, usize); 11] = [
     ("Admin/Routing", 5),
     ("Admin/Identify", 2),
     ("Admin/Status", 2),
@@ -24,6 +24,7 @@ const QUESTIONS: [(&str, usize); 10] = [
     ("Admin/Stuck", 1),
     ("Admin/Trace", 1),
     ("Admin/Waits", 1),
+    ("Admin/Flaws", 1),
     ("Admin/Confirm", 0),
 ];
 

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use tessera_map::{Map, Range};
-use tessera_model::{Instant, NodeId, Position};
+use tessera_model::{Instant, NodeId, Position, RangeId};
 
 use super::idle_starts::PassedOver;
 use super::spared_ranges::Inquiry;
@@ -13,6 +13,7 @@ use crate::context::journal::Fact;
 use crate::context::peers::Session;
 use crate::context::report::Event;
 use crate::format::envelope::{Packet, Starts};
+use crate::format::mend::{Flaws, Mend, MendRefusal};
 use crate::format::message::Message;
 use crate::format::trust::incarnation::{
     Anchor, AnchorKey, Author, Chain, LastSeen, Restarts, Shelved, Trust,
@@ -280,12 +281,21 @@ impl Member {
                 self.replicas.resume(&mut self.context, range);
                 true
             }
-            Overrule::KeepRows(range) => self.replicas.keep_rows(&mut self.context, range),
+            Overrule::KeepRows(range) => self.replicas.keep_rows(&mut self.context, range, false),
+            Overrule::KeepRowsByForce(range) => self.replicas.keep_rows(&mut self.context, range, true),
             Overrule::EndOrphan(attempt) => {
                 self.replicas.end_orphan(&self.context, attempt);
                 true
             }
         }
+    }
+
+    pub fn flaws(&self, range: RangeId) -> Option<Flaws> {
+        Some(self.replicas.find(range)?.flaws(&self.context))
+    }
+
+    pub fn mend(&mut self, mend: Mend) -> Result<(), MendRefusal> {
+        self.replicas.mend(&mut self.context, mend)
     }
 
     /// The word for reboots is only about the past, so it does not waive a token, which a snapshot could use later.

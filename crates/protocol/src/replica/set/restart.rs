@@ -5,6 +5,7 @@ use tessera_model::{NodeId, RangeId};
 
 use super::Replicas;
 use crate::context::Context;
+use crate::format::mend::{Mend, MendRefusal};
 use crate::format::trust::incarnation::Trust;
 use crate::replica::Replica;
 use crate::replica::restart::goes_by_tokens;
@@ -115,8 +116,12 @@ impl Replicas {
         halted.for_each(|replica| replica.spread_halt(context));
     }
 
-    pub fn keep_rows(&mut self, context: &mut Context, range: RangeId) -> bool {
-        self.mark_dirty(range).is_some_and(|replica| replica.keep_rows(context))
+    pub fn keep_rows(&mut self, context: &mut Context, range: RangeId, is_forced: bool) -> bool {
+        self.mark_dirty(range).is_some_and(|replica| replica.keep_rows(context, is_forced))
+    }
+
+    pub fn mend(&mut self, context: &mut Context, mend: Mend) -> Result<(), MendRefusal> {
+        self.mark_dirty(mend.range).ok_or(MendRefusal::Outdated)?.mend(context, mend)
     }
 
     pub fn resume(&mut self, context: &mut Context, range: RangeId) {

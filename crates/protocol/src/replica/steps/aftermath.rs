@@ -28,7 +28,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn uphold(&mut self, context: &Context) {
+    pub(in crate::replica) fn uphold(&mut self, context: &Context) {
         self.disputes.aftermath.upheld_until = self.latest_attempt(context);
     }
 

@@ -152,7 +152,7 @@ fn a_convicted_replica_gives_no_copy_and_marks_no_log() {
 fn an_operator_who_keeps_a_convicted_replica_has_it_sealed_anew() {
     let mut cluster = convicted_alone(|cluster| cluster.spoil_seal(1, PAYER));
     await_halt(&mut cluster, 1);
-    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
+    cluster.overrule(1, Overrule::KeepRowsByForce(RangeId(1)));
     cluster.run_for(FORGETTING * 3);
     assert_balance(&cluster, &[1, 3], PAYER, "10");
     assert_eq!(pay(&mut cluster, 11, PAYEE, 1), COMMITTED);

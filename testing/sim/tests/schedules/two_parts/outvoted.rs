@@ -102,8 +102,8 @@ fn a_replica_that_a_majority_has_borne_out_is_believed_against_one_that_is_gone(
 }
 
 /// 1 has a wrong balance. 7 is to replace 3, which is gone, and has a copy of this source that it cannot compare.
-fn overdraw_beside_a_learner(source: u32) -> (Script, RuleId) {
-    let mut cluster = funded(unattended_and_direct(&RANGES));
+fn overdraw_beside_a_learner(versions: Versions, source: u32) -> (Script, RuleId) {
+    let mut cluster = funded(Script::with(Plan { versions, ..unattended_plan(&RANGES).without_delegates() }));
     [1, 2, 7].into_iter().for_each(|machine| cluster.expect_to_differ(machine));
     cluster.destroy(3);
     cluster.plant(1, PAYER, Some("90"));
@@ -124,7 +124,7 @@ fn overdraw_beside_a_learner(source: u32) -> (Script, RuleId) {
 /// The restart costs 2 a part of its check, so keeping 7 outvotes it too. It takes its right word back before 1 does.
 #[test]
 fn a_word_that_is_taken_back_lets_nobody_go_by_another_outvoted_replica() {
-    let (mut cluster, checks) = overdraw_beside_a_learner(2);
+    let (mut cluster, checks) = overdraw_beside_a_learner(Versions::Newest, 2);
     cut_from_the_payee(&mut cluster, 7);
     cluster.run_for(ms(600));
     cluster.kill(2);
@@ -142,17 +142,19 @@ fn a_word_that_is_taken_back_lets_nobody_go_by_another_outvoted_replica() {
 /// The learner has told the payee's range what the wrong replica has, and is gone before it can take that back.
 #[test]
 fn the_word_of_a_replica_that_has_left_holds_up_no_other_range() {
-    let (mut cluster, checks) = overdraw_beside_a_learner(1);
-    cluster.run_for(ms(2500));
-    cut_from_the_payee(&mut cluster, 7);
-    let since = cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
-    cluster.propose(OPERATOR, Change::Cancel(RangeId(1), since));
-    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
-    cluster.lift(checks);
-    await_halt(&mut cluster, 2);
-    cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
-    cluster.run_for(FORGETTING * 5);
-    assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
+    for versions in LAST_TWO {
+        let (mut cluster, checks) = overdraw_beside_a_learner(versions, 1);
+        cluster.run_for(ms(2500));
+        cut_from_the_payee(&mut cluster, 7);
+        let since = cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
+        cluster.propose(OPERATOR, Change::Cancel(RangeId(1), since));
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        cluster.lift(checks);
+        await_halt(&mut cluster, 2);
+        cluster.overrule(2, Overrule::KeepRows(RangeId(1)));
+        cluster.run_for(FORGETTING * 5);
+        assert_eq!([PAYER, PAYEE].map(|key| cluster.read(11, key)), ["10", "0"]);
+    }
 }
 
 /// 3 has copied the wrong balance of 1, and no page shows that until the rule is lifted.

@@ -12,8 +12,9 @@ import sys
 import time
 from pathlib import Path
 
-from nodes import PATIENCE_SECONDS, temporary_cluster, wait_until
 from roll import LAST_RELEASE, NAMES, ROOT, build_old, check_logs
+
+from nodes import PATIENCE_SECONDS, temporary_cluster, wait_until
 
 LOAD_SECONDS = 25
 

@@ -7,7 +7,6 @@ use anyhow::Result;
 use super::step::Step;
 use crate::exit::Exit;
 use crate::input::as_utf8;
-use crate::output::escape;
 
 /// Skips blank lines and comments.
 pub fn read(file: impl Read) -> Result<Vec<Step>> {
@@ -24,8 +23,8 @@ pub fn read(file: impl Read) -> Result<Vec<Step>> {
                 "line {number} has a carriage return (CR) without a line feed; save the steps with LF or CRLF line ends"
             )));
         }
-        if let Some(control) = line.chars().find(|it| it.is_control() && !it.is_whitespace()) {
-            let escaped = escape(control.to_string().as_bytes());
+        if let Some(control) = line.matches(is_unseen).next() {
+            let escaped = String::from_iter(control.bytes().map(|byte| format!(r"\x{byte:02x}")));
             return Err(Exit::Invalid.because(format!(
                 "line {number} has a control character; if it is meant, write it as {escaped}"
             )));
@@ -36,4 +35,9 @@ pub fn read(file: impl Read) -> Result<Vec<Step>> {
         }
     }
     Ok(steps)
+}
+
+/// Word processors end lines with some of these, and a byte order mark shows where two files were joined.
+fn is_unseen(character: char) -> bool {
+    character.is_control() && character != '\t' || matches!(character, '\u{2028}' | '\u{2029}' | '\u{feff}')
 }

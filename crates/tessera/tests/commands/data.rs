@@ -204,6 +204,10 @@ fn neither_a_later_step_nor_a_comment_becomes_part_of_a_value() {
     for steps in ["put alice 100\radd alice -30", "put alice 100\nadd alice -30"] {
         dev.spawn(["txn", steps]).wait().fails(2, "a step is one line");
     }
+    for mark in ['\x0b', '\x0c', '\u{85}', '\u{2028}', '\u{2029}', '\u{feff}'] {
+        run_steps(&dev, format!("put alice 100{mark}add alice -30"))
+            .fails(2, "line 1 has a control character");
+    }
     for step in [
         "put alice 100 # rent",
         "put alice 100\t#rent",

@@ -11,6 +11,7 @@ use crate::certificate;
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{count, some_of};
+use crate::restore::expiry::refusal_of_writes;
 use crate::roll_call::{Answer, RollCall};
 use crate::{exposure, founding};
 
@@ -31,8 +32,8 @@ pub struct Args {
     /// How long to wait for the founders to answer, and then to serve. A restore may take any time while they answer
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Only check the founders, and say whether a zone or a region would have a majority
-    #[arg(long, conflicts_with = "restore")]
+    /// Only check the founders, and say whether a zone or a region would have a majority, or writes would have to wait
+    #[arg(long)]
     dry_run: bool,
 }
 
@@ -43,8 +44,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     certificate::require(Privilege::Administer)?;
     let mut answers = wait_for(RollCall::answering(&common.addr), args.timeout, Exit::Unreachable).await?;
     if args.dry_run {
-        let map = founding.prepare(&mut answers, args.timeout).await?;
-        let (warnings, (nodes, ranges)) = (exposure::warn_of_founding(&map), contents(&map));
+        let map = founding.foresee(&mut answers).await?;
+        let (mut warnings, (nodes, ranges)) = (exposure::warn_of_founding(&map), contents(&map));
+        warnings.extend(map.restored().and_then(refusal_of_writes));
         common.print(
             json!({"dry_run": true, "nodes": nodes, "ranges": ranges, "warnings": warnings}),
             format_args!(
@@ -65,10 +67,11 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     wait_for(RollCall::serving(&common.addr), limit, Exit::Unknown).await?;
     let (cluster, (nodes, ranges)) = (format!("{:016x}", map.cluster().0), contents(&map));
     let mut founded = json!({"cluster": cluster, "epoch": map.epoch(), "nodes": nodes, "ranges": ranges});
-    founded["warnings"] = exposure::present(&map).into();
+    let refusal = map.restored().and_then(refusal_of_writes);
+    founded["warnings"] = exposure::present(&map).into_iter().chain(refusal.clone()).collect();
     map.restored().inspect(|cut| founded["at"] = cut.at.to_string().into());
     let cut = map.restored().map(|cut| format!(", restored at {}", crate::backup::time::with_date(cut.at)));
-    let cut = cut.unwrap_or_default();
+    let cut = cut.unwrap_or_default() + &refusal.map(|it| format!("; {it}")).unwrap_or_default();
     common.print(
         founded,
         format_args!("founded cluster {cluster} with {} on {}{cut}", count(ranges, "range"), some_of(&nodes)),

@@ -16,12 +16,11 @@ use tessera_map::{Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
 use tessera_node::{ArchivedSettings, LoadError};
 
-use self::expiry::{Expiry, FORCE};
+use self::expiry::{Expiry, FORCE, refusal_of_writes};
 use crate::backup::{Access, Counts, newest, time};
 use crate::certificate;
 use crate::cluster::Cluster;
 use crate::exit::Exit;
-use crate::founding::CLOCK_TOLERANCE;
 use crate::output::note;
 use crate::roll_call::Answer;
 
@@ -110,6 +109,13 @@ impl Restore {
                 member.profile.name
             )));
         }
+        if let Some(refusal) = earlier.and_then(refusal_of_writes).filter(|_| self.force) {
+            return Err(Exit::Refused.because(format!(
+                "{} was restored earlier without --force, which cannot be added now, so {refusal}. To write sooner, \
+                 stop its nodes, empty their data folders, start them, and run this again",
+                member.profile.name
+            )));
+        }
         note("the cluster was restored earlier, and keeps all that was written to it since");
         Ok(Some(map))
     }
@@ -188,16 +194,24 @@ impl Restore {
         let plans = self.read(move |archive| despite_deletions(|| archive.plan(&spans, at)));
         let plans = plans.await?;
         let archived = plans.iter().map(|plan| plan.horizon).max().unwrap_or_default();
-        let expiry = Expiry { at, archived, lacks_outcomes: self.lacks_outcomes };
+        Ok((self.cut(archived)?, plans))
+    }
+
+    /// As [`fill`](Self::fill), but nothing is stored or loaded, so the map is good only for looking at.
+    pub async fn foresee(&self, draft: Map) -> Result<Map> {
+        let (at, removals, _) = (self.at, self.removals(&draft)?, self.revoked(&draft)?);
+        let archived = self.read(move |archive| despite_deletions(|| archive.horizon(at))).await?;
+        Ok(draft.restoring(self.cut(archived)?, removals))
+    }
+
+    fn cut(&self, archived: Timestamp) -> Result<Restored> {
+        let expiry = Expiry { at: self.at, archived, lacks_outcomes: self.lacks_outcomes };
         let horizon = expiry.horizon(time::now(), self.force)?;
-        if horizon > time::now() + CLOCK_TOLERANCE {
-            note(format_args!(
-                "warning: the cluster will take no write until {}, since earlier ids may have been paid and their \
-                 outcomes are missing. To write sooner, restore with {FORCE}",
-                time::show(horizon)
-            ));
+        let cut = Restored { source: self.archive.cluster(), at: self.at, horizon };
+        if let Some(refusal) = refusal_of_writes(&cut) {
+            note(format_args!("warning: {refusal}. To write sooner, restore onto empty nodes with {FORCE}"));
         }
-        Ok((Restored { source: self.archive.cluster(), at, horizon }, plans))
+        Ok(cut)
     }
 
     async fn read<T: Send + 'static>(

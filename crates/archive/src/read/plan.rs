@@ -113,6 +113,12 @@ impl Archive {
         })
     }
 
+    /// The latest horizon that a [`plan`](Self::plan) of all keys would give. It stores nothing.
+    pub fn horizon(&self, at: Timestamp) -> Result<Timestamp> {
+        let bases = self.bases_of_spans(&[Span::data()], at)?;
+        Ok(bases.iter().map(|basis| basis.part.horizon).max().unwrap_or_default())
+    }
+
     /// The cut that one note of a [`plan`](Self::plan) describes.
     pub fn planned_cut(&self, note: Note) -> Result<Cut> {
         require(note.kind == NoteKind::Plan, "the note must be a plan")?;

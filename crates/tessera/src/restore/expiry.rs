@@ -3,6 +3,7 @@
 //! `journal/outcomes-in-imports.md` has the reasons.
 
 use anyhow::Result;
+use tessera_map::Restored;
 use tessera_model::{ID_LEAD_MAX, Timestamp};
 
 use crate::backup::time;
@@ -15,6 +16,16 @@ pub const FORCE: &str =
 /// No id from this time on can have run below the cut. Ids are judged by the fastest node's clock.
 pub fn unused_from(cut: Timestamp) -> Timestamp {
     cut + ID_LEAD_MAX + CLOCK_TOLERANCE
+}
+
+/// What operators must know of a cluster that begins with this cut, for as long as it is so.
+pub fn refusal_of_writes(cut: &Restored) -> Option<String> {
+    (cut.horizon > time::now() + CLOCK_TOLERANCE).then(|| {
+        format!(
+            "the cluster will take no write until {}, since earlier ids may have been paid and their outcomes are missing",
+            time::show(cut.horizon)
+        )
+    })
 }
 
 pub struct Expiry {

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use tessera_client::Uuid;
 
 use super::{Place, line};
-use crate::backups::place::row_lines;
+use crate::backups::place::{files_under, row_lines};
 use crate::backups::restoring::founders::Founders;
 use crate::harness::{Dev, Ended, Process, tessera};
 
@@ -137,6 +137,23 @@ fn without_outcomes_every_id_that_may_have_been_paid_expires() {
     let forced = Restored::from(&between, "--force");
     forced.refuses(&ids[0]);
     forced.pays_at_once();
+}
+
+#[test]
+fn a_wait_for_writes_is_told_beforehand_and_in_the_result_and_force_comes_too_late_afterwards() {
+    let (import, mut place) = (Place::new(), crate::backups::place::Place::folder());
+    import.import(line("acct/bob", "60", UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64)).succeeds();
+    place.url = import.url();
+    let (founders, stored) = (Founders::start(3, &place), files_under(import.0.path()));
+    let wait = "will take no write until";
+    assert!(founders.restore(&place, "--dry-run").stderr.contains(wait));
+    assert!(founders.restore(&place, "--dry-run --json").succeeds().contains(wait));
+    assert!(!founders.restore(&place, "--dry-run --json --force").succeeds().contains(wait));
+    assert_eq!((files_under(import.0.path()), founders.staged(0)), (stored, vec![]));
+
+    assert!(founders.restore(&place, "").succeeds().contains(wait));
+    assert!(founders.restore(&place, "--json").succeeds().contains(wait));
+    founders.restore(&place, "--force").fails(4, "empty their data folders");
 }
 
 #[test]

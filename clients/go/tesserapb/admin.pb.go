@@ -1136,6 +1136,7 @@ func (x *StatusResponse) GetMap() []byte {
 type ReportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Brief         bool                   `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
+	Probe         bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1174,13 @@ func (*ReportRequest) Descriptor() ([]byte, []int) {
 func (x *ReportRequest) GetBrief() bool {
 	if x != nil {
 		return x.Brief
+	}
+	return false
+}
+
+func (x *ReportRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
 	}
 	return false
 }
@@ -6640,9 +6648,10 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"8\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03map\x18\x02 \x01(\fR\x03map\"%\n" +
+	"\x03map\x18\x02 \x01(\fR\x03map\";\n" +
 	"\rReportRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xd3\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x14\n" +
+	"\x05probe\x18\x02 \x01(\bR\x05probe\"\xd3\n" +
 	"\n" +
 	"\x0eReportResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -16,3 +16,5 @@ pub const RESPONSE_BATCH_BYTES_MAX: usize = 8 << 20;
 pub const FEED_BATCH_BYTES_MAX: usize = 16 << 20;
 /// Of one message of the admin service, which may hold a whole map.
 pub const ADMIN_BYTES_MAX: usize = 64 << 20;
+/// How long a peer has to echo the probe of a [`ReportRequest`](crate::pb::ReportRequest).
+pub const PROBE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);

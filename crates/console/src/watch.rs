@@ -163,7 +163,8 @@ impl Watch {
                 let mut other = admin.clone();
                 let report = async {
                     let report =
-                        timeout(CALL_TIMEOUT, admin.report(pb::ReportRequest { brief: false })).await;
+                        timeout(CALL_TIMEOUT, admin.report(pb::ReportRequest { brief: false, probe: false }))
+                            .await;
                     let report = report.ok()?.ok()?.into_inner();
                     (report.name == member.profile.name).then(|| (member.id, (Instant::now(), report)))
                 };

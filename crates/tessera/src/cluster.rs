@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Chain, Result};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
+use tessera_api::limits::PROBE_PATIENCE;
 use tessera_api::pb::admin_client::AdminClient;
 use tessera_api::pb::change_request::Change;
 use tessera_api::{decode_map, pb, trusted_code};
@@ -349,20 +350,25 @@ impl Cluster {
     /// For a command that cannot do without this node's answer. If it runs twice, one of these lives is preferred.
     pub async fn patient_report(&self, node: NodeId, lives: &[u32]) -> Option<pb::ReportResponse> {
         let (reports, _) =
-            self.ask_for_reports(|other| self.selves(node).any(|it| it.id == other), PATIENCE).await;
+            self.ask_for_reports(|other| self.selves(node).any(|it| it.id == other), PATIENCE, false).await;
         reports.into_values().max_by_key(|report| report.life.is_some_and(|life| lives.contains(&life)))
     }
 
     pub async fn reports_and_strangers(&self, wanted: impl Fn(NodeId) -> bool) -> (Reports, Strangers) {
-        let mut answers = self.ask_for_reports(&wanted, self.short_patience()).await;
+        let mut answers = self.ask_for_reports(&wanted, self.short_patience(), false).await;
         if answers.0.is_empty()
             && self.short_patience() < PATIENCE
             && self.present().all(|member| wanted(member.id))
         {
-            answers = self.ask_for_reports(&wanted, PATIENCE).await;
+            answers = self.ask_for_reports(&wanted, PATIENCE, false).await;
             self.is_distant.store(!answers.0.is_empty(), Relaxed);
         }
         answers
+    }
+
+    /// Each node first tries its links to the other holders of its ranges.
+    pub async fn reports_after_probes(&self, wanted: impl Fn(NodeId) -> bool) -> Reports {
+        self.ask_for_reports(wanted, self.short_patience() + PROBE_PATIENCE, true).await.0
     }
 
     fn short_patience(&self) -> Duration {
@@ -374,6 +380,7 @@ impl Cluster {
         &self,
         wanted: impl Fn(NodeId) -> bool,
         limit: Duration,
+        probe: bool,
     ) -> (Reports, Strangers) {
         let namesake = |member: &Member| self.map.member_named(&member.profile.name);
         let unreplaced = self.rejoinable().filter(|member| {
@@ -382,7 +389,7 @@ impl Cluster {
         let members: Vec<_> = self.present().chain(unreplaced).filter(|member| wanted(member.id)).collect();
         let mut addresses =
             Vec::from_iter(members.iter().map(|member| member.profile.client_address.to_string()));
-        let report = async |admin: &mut Admin| admin.report(pb::ReportRequest { brief: false }).await;
+        let report = async |admin: &mut Admin| admin.report(pb::ReportRequest { brief: false, probe }).await;
         let mut answers = ask_each(&addresses, limit, report).await;
         let is_in_place = |(member, answer): (&&Member, &Result<pb::ReportResponse, Status>)| {
             answer.as_ref().is_ok_and(|report| report.name == member.profile.name)

@@ -134,20 +134,21 @@ async fn ask_all(epoch: Epoch, orders: impl Iterator<Item = (&Member, pb::PurgeR
         let limit = PATIENCE + 2 * Duration::from_millis(request.patience_ms.into());
         let (name, address) = (&member.profile.name, &member.profile.client_address);
         // This also spares a frozen node the long limit.
-        let answer =
-            match ask(address, PATIENCE, async |admin| admin.report(pb::ReportRequest { brief: true }).await)
+        let answer = match ask(address, PATIENCE, async |admin| {
+            admin.report(pb::ReportRequest { brief: true, probe: false }).await
+        })
+        .await
+        {
+            Ok(report) if report.member == member.id.0 => {
+                ask(address, limit, async |admin| {
+                    require_epoch(admin, report.epoch, epoch).await?;
+                    admin.purge(request).await
+                })
                 .await
-            {
-                Ok(report) if report.member == member.id.0 => {
-                    ask(address, limit, async |admin| {
-                        require_epoch(admin, report.epoch, epoch).await?;
-                        admin.purge(request).await
-                    })
-                    .await
-                }
-                Ok(_) => return vec![format!("{name}: it is starting, or another node has its address")],
-                Err(_) => return vec![format!("{name}: it does not answer")],
-            };
+            }
+            Ok(_) => return vec![format!("{name}: it is starting, or another node has its address")],
+            Err(_) => return vec![format!("{name}: it does not answer")],
+        };
         match answer {
             Ok(answer) => answer.kept.iter().map(|place| format!("{name}: {place}")).collect(),
             Err(status) => vec![format!("{name}: {}", status.message())],

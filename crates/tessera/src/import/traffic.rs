@@ -21,7 +21,7 @@ struct Count {
 
 impl Requests {
     pub async fn of(cluster: &Cluster) -> Self {
-        let request = pb::ReportRequest { brief: true };
+        let request = pb::ReportRequest { brief: true, probe: false };
         let reports =
             ask_each(cluster.addresses(), PATIENCE, async |admin| admin.report(request).await).await;
         let count = |it: pb::ReportResponse| {

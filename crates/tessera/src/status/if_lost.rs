@@ -85,18 +85,18 @@ struct Evidence<'a> {
 
 impl<'a> Evidence<'a> {
     fn new(map: &'a Map, reports: &'a Reports) -> Self {
-        let current =
-            reports.iter().filter(|(_, report)| takes_writes(report)).flat_map(|(&node, report)| {
-                let replicas = report.ranges.iter().filter(|it| it.condition() == pb::Condition::Current);
-                replicas.map(move |replica| (node, RangeId(replica.range)))
-            });
+        let current = reports.iter().flat_map(|(&node, report)| {
+            let replicas = report.ranges.iter().filter(|it| it.condition() == pb::Condition::Current);
+            let ranges = replicas.filter_map(|replica| map.range(RangeId(replica.range)));
+            ranges.filter(|range| takes_writes(report, range)).map(move |range| (node, range.id))
+        });
         Self { map, reports, current: current.collect() }
     }
 
     /// A learner begins to vote only once it is current.
     fn is_fit(&self, node: NodeId, range: &Range) -> bool {
         self.current.contains(&(node, range.id))
-            || range.is_learner(node) && self.reports.get(&node).is_some_and(takes_writes)
+            || range.is_learner(node) && self.reports.get(&node).is_some_and(|it| takes_writes(it, range))
     }
 
     /// One of the replicas that remain must hear enough of the others.
@@ -112,9 +112,10 @@ impl<'a> Evidence<'a> {
     }
 }
 
-fn takes_writes(report: &pb::ReportResponse) -> bool {
+/// A disk that is low on room counts towards no majority for a put or an add. The map needs less.
+fn takes_writes(report: &pb::ReportResponse, range: &Range) -> bool {
     !report.stalled
         && !report.candidate
         && report.forked.is_empty()
-        && ["ample", "low"].contains(&&*report.headroom)
+        && (report.headroom == "ample" || report.headroom == "low" && range.is_system())
 }

@@ -137,6 +137,29 @@ fn a_drain_that_does_not_fit_on_the_other_disks_says_so() {
     eventually("the drain says so", || drain.stderr().contains("does not fit on d").then_some(()));
 }
 
+#[test]
+fn if_lost_does_not_count_on_a_disk_that_is_low_on_room() {
+    let mut cluster = Cluster::start("b");
+    let (address, junk) = (cluster.address(0, 0), File::create(cluster.data("b").join("junk")).unwrap());
+    let run = |line: &str| tessera(&format!("{line} --addr {address}"));
+    eventually("it would outlast", || run("status --if-lost c").code.filter(|&code| code == 0));
+    let (mut bytes, mut lows) = (QUOTA_BYTES / 2, 0);
+    eventually("the disk stays low", || {
+        let status: serde_json::Value = serde_json::from_str(&cluster.run("status --json --probe")).unwrap();
+        (bytes, lows) = match status["nodes"][1]["headroom"].as_str() {
+            None => (bytes + (1 << 19), 0),
+            Some("low") => (bytes, lows + 1),
+            Some(_) => (bytes - (1 << 19), 0),
+        };
+        junk.set_len(bytes).unwrap();
+        (lows == 10).then_some(())
+    });
+    let asked = run("status --if-lost c");
+    assert!(asked.code == Some(1) && asked.stdout.contains("1 of 2 ranges would stop"), "{asked:?}");
+    cluster.nodes[2].stop().succeeds();
+    eventually("writes are refused", || run("put key 1").stderr.contains("nearly full").then_some(()));
+}
+
 /// Tries until the command succeeds, while the node must keep running.
 fn insist(dev: &Dev, node: &mut Process, line: &str, words: &str) -> String {
     eventually(line, || {

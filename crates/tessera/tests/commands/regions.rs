@@ -1,10 +1,14 @@
 //! Regions, and what the commands say of a loss that the cluster would not outlast.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use fastrand::Rng;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Dev, Process, eventually, free_ports, tessera};
+use crate::relay::relay;
 
 fn names_where(dev: &Dev, is_meant: impl Fn(&str, &str) -> bool) -> Vec<String> {
     let nodes =
@@ -82,6 +86,31 @@ fn if_lost_takes_several_names_and_refuses_one_that_it_does_not_know() {
     dev.run("status --if-lost r1,z1")
         .fails(2, "no region, zone or node is named \"z1\"; there are r1, r2, r3, r1/z1");
     dev.run("status --if-lost=").fails(2, "named \"\"");
+}
+
+/// Nothing reaches n0, whose own packets still leave. No node has a reason to notice that.
+#[test]
+fn if_lost_tries_the_links_and_sees_at_once_one_that_fails_in_one_direction() {
+    let (folder, port, is_cut) =
+        (tempfile::TempDir::new().unwrap(), free_ports(), Arc::new(AtomicBool::new(false)));
+    let [addresses, peers] = [0, 1].map(|kind| [0, 3, 6].map(|it| format!("127.0.0.1:{}", port + it + kind)));
+    let cut = is_cut.clone();
+    let relayed = relay("127.0.0.1:0", peers[0].clone(), move |_, _| !cut.load(Relaxed));
+    let serve = |number: usize| {
+        let (folder, address) = (folder.path().display(), &addresses[number]);
+        let peer = if number == 0 { &relayed } else { &peers[number] };
+        let line = format!(
+            "serve --small --name n{number} --data-dir {folder}/{number} --listen {address} --peer-advertise {peer}"
+        );
+        Process::start(line.split(' '))
+    };
+    let _nodes = [0, 1, 2].map(serve);
+    let run = |line: &str| tessera(&format!("{line} --addr {}", addresses.join(",")));
+    run("init").succeeds();
+    eventually("it would outlast", || run("status --if-lost n2").code.filter(|&code| code == 0));
+    is_cut.store(true, Relaxed);
+    run("status --if-lost n2").fails(1, "would not outlast");
+    eventually("the others need no n0", || run("status --if-lost n0").code.filter(|&code| code == 0));
 }
 
 #[test]

@@ -45,7 +45,9 @@ pub fn run(map: &Map, reports: &Reports, names: &[String], common: &Common) -> R
     text.extend(
         stops_the_map.then_some("\nthe system range is among them, so nothing could be moved or repaired"),
     );
-    text.extend((!unfit.is_empty()).then(|| format!("\nalready down, behind or low on room: {}", some_of(&unfit))));
+    text.extend(
+        (!unfit.is_empty()).then(|| format!("\nalready down, behind or low on room: {}", some_of(&unfit))),
+    );
     common.print(
         json!({
             "epoch": map.epoch(),

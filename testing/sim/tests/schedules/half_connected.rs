@@ -3,12 +3,14 @@
 use tessera_map::{Autopilot, Cause, Change, Reason};
 use tessera_model::Key;
 use tessera_protocol::disk::Headroom;
-use tessera_sim::Trace;
+use tessera_sim::{Trace, Versions};
 
 use super::*;
 
 /// Longer than a move waits for a silent learner.
 const COPY_TIME: Duration = ms(25_000);
+/// Only at the previous version does a range that grows pass through four replicas.
+const ONE_BY_ONE_AND_IN_PAIRS: [Versions; 2] = [Versions::Previous, Versions::Newest];
 
 fn with_data(plan: Plan) -> Script {
     let mut cluster = Script::traced(plan, Trace::default());
@@ -222,7 +224,11 @@ fn the_system_range_grows_although_its_first_replica_hears_too_few_nodes() {
 /// The autopilot is paused, so the map never learns that the fifth node is dead.
 #[test]
 fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() {
-    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(lose_the_fifth_node_during_growth);
+}
+
+fn lose_the_fifth_node_during_growth(versions: Versions) {
+    let mut plan = Plan { versions, ..Plan::calm(5, &[&[1, 2, 3]]) };
     plan.layout.last_mut().unwrap().1.truncate(3);
     let mut cluster = Script::traced(plan, Trace::default());
     cluster.run_until(|cluster| cluster.map().system_range().step().is_some());
@@ -240,7 +246,11 @@ fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() 
 /// 5 has no room, and 1 does not hear it. So the map has it up and quiet in turn, and calls for five replicas and for three.
 #[test]
 fn a_fifth_node_that_cannot_take_the_system_range_has_it_resized_ever_more_rarely() {
-    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(offer_the_system_range_to_a_full_node);
+}
+
+fn offer_the_system_range_to_a_full_node(versions: Versions) {
+    let mut plan = Plan { versions, ..Plan::calm(5, &[&[1, 2, 3]]) };
     plan.layout.last_mut().unwrap().1.truncate(3);
     plan.settings.autopilot = Autopilot { balance: true, ..Autopilot::OFF };
     let mut cluster = Script::traced(plan, Trace::default());

@@ -133,9 +133,18 @@ pub fn rows_in(export: &str) -> Rows {
     lines.iter().map(row).collect()
 }
 
-/// Without the header, the outcomes and the trailer.
+/// Without the header, the outcomes and the trailer, which must be all the other lines, and agree with the rows' count.
+#[track_caller]
 pub fn row_lines(export: &str) -> String {
-    Vec::from_iter(export.lines().filter(|line| line.starts_with(r#"{"key""#))).join("\n")
+    let (rows, others): (Vec<_>, Vec<_>) = export.lines().partition(|line| line.starts_with(r#"{"key""#));
+    let mut others = lines_of(&others.join("\n"));
+    let trailer = others.pop().expect("a trailer")["export_end"].clone();
+    // A resumed export has no header, and counts the earlier rows too.
+    let has_header = export.starts_with(r#"{"export":"#);
+    assert!(!has_header || trailer["rows"] == rows.len(), "{trailer} after {} rows", rows.len());
+    let outcomes = &others[usize::from(has_header)..];
+    assert!(trailer["outcomes"] == outcomes.len() && outcomes.iter().all(|it| it["outcome"].is_object()));
+    rows.join("\n")
 }
 
 pub fn lines_of(text: &str) -> Vec<Value> {

@@ -149,6 +149,29 @@ fn an_export_that_was_killed_is_resumed_in_the_same_open_file() {
 }
 
 #[test]
+fn an_export_leaves_its_file_ready_for_the_next_writer() {
+    let (place, _) = with_short_rows(10_000);
+    let both = place.run("export").stdout + &place.run("export --prefix none").stdout;
+    for opening in ["exec > file", "exec >> file", LOCKED_OUT] {
+        let left = export_by(&place, &format!("{opening}; echo first; rows; rows --prefix none; echo last"));
+        assert!(left == format!("first\n{both}last\n"), "{opening}");
+    }
+}
+
+/// Release 0.9.0 allowed this, so scripts may still do it.
+#[test]
+fn exports_that_write_to_one_file_at_once_are_imported_whole_or_not_at_all() {
+    let (place, lines) = with_short_rows(100_000);
+    for (each, all) in [(">> file", ""), ("", ">> file"), ("", "> file")] {
+        let script = format!("for digit in 0 1 2 3; do rows --prefix $digit {each} & done {all}; wait");
+        let copy = Place::new();
+        let imported = copy.import(export_by(&place, &script));
+        let is_whole = || copy.rows("") == lines.join("\n");
+        assert!(imported.code == Some(2) || is_whole(), "{each:?} and {all:?}: {imported:?}");
+    }
+}
+
+#[test]
 fn an_export_is_not_made_good_by_another_that_follows_it() {
     let ((place, _), copy) = (with_short_rows(40_000), Place::new());
     for opening in ["exec > file", "exec >> file"] {

@@ -146,7 +146,11 @@ fn a_planner_that_cannot_write_leaves_even_the_optional_work_to_the_next() {
 /// To 1 there are too few nodes for five replicas, and to the others there are enough.
 #[test]
 fn planners_that_hear_different_nodes_do_not_resize_the_system_range_back_and_forth() {
-    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(plan_with_different_nodes_in_hearing);
+}
+
+fn plan_with_different_nodes_in_hearing(versions: Versions) {
+    let mut plan = Plan { versions, ..Plan::calm(5, &[&[1, 2, 3]]) };
     plan.layout.last_mut().unwrap().1.truncate(3);
     let mut cluster = Script::traced(plan, Trace::default());
     cluster.cut(&[1], &[4, 5]);
@@ -212,7 +216,11 @@ fn transfers_commit_and_are_forgotten_although_a_bare_majority_has_a_broken_link
 
 #[test]
 fn the_system_range_grows_although_its_first_replica_hears_too_few_nodes() {
-    let mut plan = Plan::calm(5, &[&[1, 2, 3]]);
+    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(grow_beside_a_deaf_first_replica);
+}
+
+fn grow_beside_a_deaf_first_replica(versions: Versions) {
+    let mut plan = Plan { versions, ..Plan::calm(5, &[&[1, 2, 3]]) };
     plan.layout.last_mut().unwrap().1.truncate(3);
     let mut cluster = Script::traced(plan, Trace::default());
     cluster.cut(&[1], &[4, 5]);

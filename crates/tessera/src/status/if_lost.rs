@@ -6,16 +6,24 @@ use anyhow::{Result, bail};
 use serde_json::json;
 use tessera_api::{name_of, pb};
 use tessera_console::hears;
-use tessera_map::{Map, Member, Range, Site};
+use tessera_map::{Map, Member, Profile, Range, Site};
 use tessera_model::{NodeId, RangeId};
 
 use crate::cluster::Reports;
 use crate::common::Common;
 use crate::exit::Exit;
-use crate::output::{count, some_of};
+use crate::output::{count, note, some_of};
 
 pub fn run(map: &Map, reports: &Reports, names: &[String], common: &Common) -> Result<()> {
-    let sites = sites_named(map, names)?;
+    let mut sites = sites_named(map, names)?;
+    let doubtful = possible_parts(map, &sites);
+    if !doubtful.is_empty() {
+        note(format_args!(
+            "only some nodes have a region, so these may be lost too, and count as such: {}. To ask about fewer, name nodes",
+            some_of(&doubtful)
+        ));
+    }
+    sites.extend(doubtful);
     if reports.is_empty() {
         return Err(Exit::Unreachable.because("no node has reported its health, so nothing can be said"));
     }
@@ -76,6 +84,19 @@ fn sites_named<'a>(map: &'a Map, names: &[String]) -> Result<Vec<Site<'a>>> {
     }
     sites.retain(|site| names.iter().any(|name| name == site.name()));
     Ok(Vec::from_iter(sites))
+}
+
+/// The further zones that may be part of these sites while a cluster is given regions node by node: `1a` may be in any
+/// region, and may be the same zone as `eu/1a`.
+fn possible_parts<'a>(map: &'a Map, sites: &[Site]) -> BTreeSet<Site<'a>> {
+    let is_relabelled = |plain: &str, zone: &str| zone.split_once('/').is_some_and(|(_, it)| it == plain);
+    let may_have = |site: &Site, profile: &Profile| match *site {
+        Site::Region(_) => profile.region().is_none(),
+        Site::Zone(zone) => is_relabelled(zone, &profile.zone) || is_relabelled(&profile.zone, zone),
+        Site::Node(_) => false,
+    };
+    let others = map.members().map(|it| &it.profile).filter(|it| !sites.iter().any(|site| site.has(it)));
+    others.filter(|it| sites.iter().any(|site| may_have(site, it))).map(|it| Site::Zone(&it.zone)).collect()
 }
 
 /// A replica counts only if it has just said that it could vote for a write and run it.

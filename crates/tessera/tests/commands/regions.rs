@@ -21,6 +21,16 @@ fn kill(dev: &Dev, names: &[String]) {
     names.iter().for_each(|name| dev.wait_for_end(name));
 }
 
+fn serve_in(zones: [&str; 3], folder: &std::path::Path, addresses: &[String; 3]) -> [Process; 3] {
+    std::array::from_fn(|number| {
+        let (folder, zone, address) = (folder.display(), zones[number], &addresses[number]);
+        let line = format!(
+            "serve --small --name n{number} --zone {zone} --data-dir {folder}/{number} --listen {address}"
+        );
+        Process::start(line.split(' '))
+    })
+}
+
 /// Each layout has up to two nodes down already. Then a site is lost, and each range is written to.
 #[test]
 fn if_lost_names_the_ranges_that_the_loss_then_stops() {
@@ -113,6 +123,24 @@ fn if_lost_tries_the_links_and_sees_at_once_one_that_fails_in_one_direction() {
     eventually("the others need no n0", || run("status --if-lost n0").code.filter(|&code| code == 0));
 }
 
+/// n1 and n2 stand in one zone, and only n1 has been told of its region so far.
+#[test]
+fn if_lost_counts_the_nodes_that_have_yet_to_be_given_the_region() {
+    let (folder, port) = (tempfile::TempDir::new().unwrap(), free_ports());
+    let addresses = [0, 3, 6].map(|offset| format!("127.0.0.1:{}", port + offset));
+    let _nodes = serve_in(["us/b", "eu/a", "a"], folder.path(), &addresses);
+    let run = |line: &str| tessera(&format!("{line} --addr {}", addresses.join(",")));
+    run("init").succeeds();
+    for site in ["n1", "n2", "us/b"] {
+        eventually("it would outlast", || {
+            run(&format!("status --if-lost {site}")).code.filter(|&it| it == 0)
+        });
+    }
+    for site in ["eu", "eu/a", "a"] {
+        run(&format!("status --if-lost {site}")).fails(1, "only some nodes have a region");
+    }
+}
+
 #[test]
 fn a_drain_says_beforehand_that_it_gives_a_zone_a_majority() {
     let dev = Dev::start("--nodes 5 --zones 3 --ranges 4");
@@ -143,14 +171,7 @@ fn five_replicas_on_uneven_zones_are_warned_of_and_a_dry_run_changes_nothing() {
 fn founding_on_two_regions_is_warned_of_and_a_dry_run_founds_nothing() {
     let (folder, port) = (tempfile::TempDir::new().unwrap(), free_ports());
     let addresses = [0, 3, 6].map(|offset| format!("127.0.0.1:{}", port + offset));
-    let serve = |(number, zone): (usize, &str)| {
-        let (folder, address) = (folder.path().display(), &addresses[number]);
-        let line = format!(
-            "serve --small --name n{number} --zone {zone} --data-dir {folder}/{number} --listen {address}"
-        );
-        Process::start(line.split(' '))
-    };
-    let _nodes = Vec::from_iter(["eu/a", "eu/b", "us/a"].into_iter().enumerate().map(serve));
+    let _nodes = serve_in(["eu/a", "eu/b", "us/a"], folder.path(), &addresses);
     for flag in [" --dry-run", ""] {
         let ended = tessera(&format!("init --addr {}{flag}", addresses.join(",")));
         assert!(

@@ -118,7 +118,7 @@ fn write(
                     to,
                     Frame::Outcome(Outcome { home_key, uuid: Uuid::from_bytes(id.uuid.0), record }),
                 )?;
-                sums.outcomes += 1;
+                sums.add_outcome(&id, &row.value);
             }
             (Cell::Outcome(_), _) => {}
         }

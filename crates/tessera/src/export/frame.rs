@@ -5,7 +5,7 @@
 
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
-use tessera_model::{Timestamp, Version};
+use tessera_model::{RequestId, Timestamp, Version};
 use uuid::Uuid;
 
 #[derive(Serialize)]
@@ -39,9 +39,16 @@ pub struct Trailer {
     #[serde(with = "hex")]
     pub hash: [u8; 16],
     pub outcomes: u64,
+    /// It is apart from `hash`, so that a reader of rows need not know outcomes.
+    #[serde(with = "hex", default, skip_serializing_if = "is_zero")]
+    pub outcomes_hash: [u8; 16],
     /// The export has the outcome of every id from this time on. `None` if it has no outcomes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcomes_since: Option<Nanos>,
+}
+
+fn is_zero(hash: &[u8; 16]) -> bool {
+    *hash == [0; 16]
 }
 
 /// A time as a string, since many readers of JSON would round such a number.
@@ -69,27 +76,40 @@ pub struct Sums {
     pub rows: u64,
     pub hash: u128,
     pub outcomes: u64,
+    pub outcomes_hash: u128,
 }
 
 impl Sums {
     /// docs/backup.md defines the hash, and mirror.py computes it too.
     pub fn add_row(&mut self, key: &[u8], value: &[u8], version: Version) {
-        let mut row = Context::new(&SHA256);
-        for piece in [&(key.len() as u32).to_be_bytes(), key, &version.to_bytes(), value] {
-            row.update(piece);
-        }
-        let hash = *row.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes");
-        self.add_trailer(&Trailer { rows: 1, hash, outcomes: 0, outcomes_since: None });
+        self.rows += 1;
+        self.hash = self.hash.wrapping_add(hash_of(key, &version.to_bytes(), value));
+    }
+
+    pub fn add_outcome(&mut self, id: &RequestId, record: &[u8]) {
+        self.outcomes += 1;
+        self.outcomes_hash = self.outcomes_hash.wrapping_add(hash_of(&id.home, &id.uuid.0, record));
     }
 
     pub fn add_trailer(&mut self, trailer: &Trailer) {
         self.rows = self.rows.saturating_add(trailer.rows);
         self.hash = self.hash.wrapping_add(u128::from_be_bytes(trailer.hash));
         self.outcomes = self.outcomes.saturating_add(trailer.outcomes);
+        self.outcomes_hash = self.outcomes_hash.wrapping_add(u128::from_be_bytes(trailer.outcomes_hash));
     }
 
     pub fn trailer(self, outcomes_since: Option<Timestamp>) -> Trailer {
-        let Self { rows, hash, outcomes } = self;
-        Trailer { rows, hash: hash.to_be_bytes(), outcomes, outcomes_since: outcomes_since.map(Nanos) }
+        let [hash, outcomes_hash] = [self.hash, self.outcomes_hash].map(u128::to_be_bytes);
+        let Self { rows, outcomes, .. } = self;
+        Trailer { rows, hash, outcomes, outcomes_hash, outcomes_since: outcomes_since.map(Nanos) }
     }
+}
+
+/// The middle part has a fixed length.
+fn hash_of(key: &[u8], middle: &[u8], value: &[u8]) -> u128 {
+    let mut line = Context::new(&SHA256);
+    for piece in [&(key.len() as u32).to_be_bytes(), key, middle, value] {
+        line.update(piece);
+    }
+    u128::from_be_bytes(*line.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
 }

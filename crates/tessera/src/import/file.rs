@@ -24,6 +24,7 @@ const ROWS_SHOWN: usize = 3;
 const BYTES_SHOWN: usize = 60;
 const IF_EDITED: &str =
     "To import rows that you have picked or changed, pass only those: jq -c 'select(.key)'";
+const IF_RESUMED: &str = "Before you resume an export, drop all that follows its last whole row";
 
 pub fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
     let unreadable = |error| Exit::Invalid.because(format!("cannot read {}: {error}", file.display()));
@@ -94,7 +95,7 @@ impl Exports {
                 self.has_rows = true;
                 version.inspect(|&version| self.found.add_row(key, value, version));
             }
-            Line::Outcome(..) => self.found.outcomes += 1,
+            Line::Outcome(id, record) => self.found.add_outcome(id, record),
             Line::Trailer(trailer) => {
                 self.promised.add_trailer(trailer);
                 self.outcomes_since.push(trailer.outcomes_since.map(|Nanos(time)| time));
@@ -120,7 +121,12 @@ impl Exports {
             bail!("the rows are not those that were exported, since their hash differs. {IF_EDITED}")
         } else if found.outcomes != promised.outcomes {
             let outcomes = count(found.outcomes as usize, "outcome");
-            bail!("the file has {outcomes}, but {} were exported. {IF_EDITED}", promised.outcomes)
+            bail!(
+                "the file has {outcomes}, but {} were exported. {IF_RESUMED}. {IF_EDITED}",
+                promised.outcomes
+            )
+        } else if found.outcomes_hash != promised.outcomes_hash {
+            bail!("the outcomes are not those that were exported, since their hash differs. Export it again")
         }
         Ok(())
     }

@@ -78,6 +78,10 @@ fn an_export_carries_the_outcomes_of_ids_that_are_ahead() {
     let export = archive.run("export").succeeds();
     let without = Vec::from_iter(export.lines().filter(|line| !line.contains(&ahead))).join("\n");
     import.import(without).fails(2, "has 0 outcomes, but 1 were exported");
+    for (sound, damaged) in [(&*ahead, &*id_in(58)), (r#""home_key":"c2hvcA==""#, r#""home_key":"c2hvcQ==""#)]
+    {
+        import.import(export.replace(sound, damaged)).fails(2, "the outcomes are not those");
+    }
     assert_eq!(import.import(&export).stderr, "");
     copy.import(import.run("export").succeeds()).succeeds();
     for import in [import, copy] {

@@ -34,6 +34,10 @@ four replicas, or the rules that they guard can go too.
 | The simulator's excuse for few zones | It has grown only for maps with regions, which no earlier seed had. |
 | Five mutants whose quotes changed | They break the same conditions. |
 
+An unrelated change was read too. `a_word_for_a_folder_that_is_then_set_aside_does_not_trust_another` now awaits either alarm,
+since a race decides which comes. Both refusals are still asserted, and the first shows that the node waits. So it is as
+strict for its promise. It no longer shows that this start counts as a copy, but the first test of that file shows the like.
+
 ## Clients near their nodes
 
 The script that showed payments going through a far region was run in three forms, each with 150 payments and the same bound.

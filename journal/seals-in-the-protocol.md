@@ -25,7 +25,7 @@ A stretch takes milliseconds, so proving every key that was written would cost 2
 - **The replica's own hash does not show that.** The prototype took a sum as unchecked if its own check had no hash of it. But the fellow may be the one without a hash, after a restart or a replay. And only the replica that reaches a floor later compares, so the other never hears of that. I planned a new message for it, and then found that it is enough to keep such checks in the list that goes ahead of each report. That needs no new form, and survives a lost packet.
 - **The keys are taken from the records when those are forgotten,** and not noted as attempts run. So a range without an archive or a copy pays nothing.
 - **After a restart** the log has unmarked writes whose records are gone. One proof of the whole range would have been simplest, but a rolling restart of large ranges would then stall the archive for minutes. So the pending keys are journaled, as at most 128 stretches.
-- **A copy's end does not wait for W1.** That was the plan, but a stuck payment holds floors back for ever, and W5 already marks an heir whose source comes into dispute. The end proves what is unchecked if that is few keys. If it is many and a fellow is current, the receiver is marked as second-hand instead, so no move waits for a pass over its range. Only a source without any current fellow proves it all, and then sends a piece with each part of the proof, so that its receiver does not turn away.
+- **A copy's end does not wait for W1.** That was the plan, but a stuck payment holds floors back for ever, and W5 already marks an heir whose source comes into dispute. While a fellow is current, the source proves at most 128 keys, so no move waits for a pass over its range. I got that wrong twice. At first the receiver was marked as second-hand if the keys were more, but any long copy of a skewed range has more: moves of 270 MB took 47 and 58 s in place of 7 to 11 s, and the comparison cut commits from 3,000 to 400 a second. And the end was made before the proof, so with no backlog the range had forgotten past it at each try, and 4 of 1,500 storms never refilled their system range. Now the tail flows during the proof. The price is that a row which goes wrong behind the pass can reach an heir forged, if its sums were not among those proved. That is still one wrong replica. Only a source without any current fellow proves it all, and then sends a piece with each part of the proof, so that its receiver does not turn away.
 
 A check has one hash for all the tallies of an attempt. So one busy key makes the sums of a whole bundle unchecked, and beyond 128 keys a tick the proof covers the stretches between them. The archive then lags by a pass over the balances. A hash for each passed key would cure that, but replicas differ in which tallies pass.
 
@@ -39,6 +39,8 @@ The prototype sent a list of cells and hashes with each attempt, which allocated
 - **A copy forged its receiver's wrong row.** W10 keeps the receiver's rows, and the receiver seals what it installs. I had seen that and guessed that it would not matter, but storms that plant a row again and again made money by it. Adopting the source's sums is no cure, since a right row that W10 keeps against a forged one would then convict its holder. The receiver now proves its own rows while the copy comes in.
 - **A neighbour sealed a wrong row anew.** A stretch reached into a second range, whose rows were equal. Sealing anew now cuts the stretch at the range's edge.
 - **Equal rows do not clear the log.** A blind write can put a wrong row right after its sums were logged. A replica that seals anew then voids its log, unless its fellows' seals are broken too: all voiding would leave a gap. My first version sealed anew before any fellow had answered, and the script got a false slice.
+- **Wrong seals on two of five replicas stopped their range for good.** The other three needed copies, and a page counted only with a quorum. Two equal witnesses now do, unless anybody differs.
+- **Disputes went round for ever.** A replica keeps 16 closed disputes, and passed on any that it did not know. One storm had more of the comparer's in flight. Those are no longer passed on, since the comparer tells all holders itself. Only a seed showed that, and no script does.
 - **The storms' own guard was wrong three times.** They must plant a second row only once the first is gone. A hole, a machine that was down and a conviction that still stood each hid the first.
 
 ## The old scripts
@@ -52,6 +54,6 @@ Four nodes and the load shared four cores with other tests, so these show only o
 | load | the archive's lag | a move |
 |---|--:|--:|
 | one range of a million accounts, skewed | 0.6 to 0.8 s | 3 s, and the heir stays a witness |
-| two ranges of four million each, and half of all transfers pay one merchant | 4 to 9.5 s, with 26 s of CPU for proofs in all | 47 s: the heir is marked, and waits its 30 s to be compared |
+| two ranges of four million each, and half of all transfers pay one merchant | 4 to 9.5 s, with 26 s of CPU for proofs in all | 47 s, while its heir was still marked |
 
 The second is the case of bundles above. A range of 20 GB was not tried.

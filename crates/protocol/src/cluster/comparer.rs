@@ -46,6 +46,8 @@ pub(crate) enum Asker {
     Scrubber,
     /// This node's replica, which is second-hand or in doubt. It does not wait for a slow voter once it is borne out.
     Secondhand,
+    /// The same if it is convicted. Two witnesses will do unless anybody differs, since the others may need its copy (W12).
+    Convicted,
     /// A chunk of a base that this node's replica has read. Like an answer, it does without voters that are absent.
     Base,
     /// Nobody: the attempt reads one cell, so that W1 compares it.
@@ -54,7 +56,7 @@ pub(crate) enum Asker {
 
 impl Asker {
     fn is_own_replica(self) -> bool {
-        matches!(self, Self::Secondhand | Self::Base)
+        matches!(self, Self::Secondhand | Self::Convicted | Self::Base)
     }
 }
 
@@ -105,15 +107,18 @@ impl Inquiry {
                     && !self.pages.contains_key(&node)
                     && context.is_absent_since(node, self.started_at)
         };
-        self.generation.quorum(agrees)
-            && (witnesses().any(|one| witnesses().any(|other| electorate.has_in_one_set(one, other)))
-                || voters.iter().all(|&node| agrees(node) || is_excused(node)))
+        let has_two = witnesses().any(|one| witnesses().any(|other| electorate.has_in_one_set(one, other)));
+        let is_unopposed =
+            matches!(self.asker, Asker::Convicted) && self.pages.keys().all(|&node| agrees(node));
+        has_two && is_unopposed
+            || self.generation.quorum(agrees)
+                && (has_two || voters.iter().all(|&node| agrees(node) || is_excused(node)))
     }
 
     /// Whether the page that the asker cares about is.
     fn is_borne_out(&self, context: &Context) -> bool {
         let page = match self.asker {
-            Asker::Secondhand | Asker::Base => self.pages.get(&context.me),
+            Asker::Secondhand | Asker::Convicted | Asker::Base => self.pages.get(&context.me),
             Asker::Operator(_) | Asker::Scrubber | Asker::Trial => None,
         };
         page.is_some() && self.bear_out(context, &|node| self.pages.get(&node) == page)
@@ -390,7 +395,7 @@ impl Comparer {
         );
         match inquiry.asker {
             Asker::Operator(ticket) => context.output.comparisons.push((ticket, Some(comparison))),
-            Asker::Scrubber | Asker::Secondhand | Asker::Base | Asker::Trial => {
+            Asker::Scrubber | Asker::Secondhand | Asker::Convicted | Asker::Base | Asker::Trial => {
                 context.agenda.add(Task::Compared(inquiry.id(), Box::new(comparison)))
             }
         }

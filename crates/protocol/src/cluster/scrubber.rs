@@ -192,7 +192,12 @@ impl Scrubber {
         waiting.extend(bases.unchecked(context.now()).map(|(chunk, rest)| (Some(chunk), rest.clone())));
         context.random.shuffle(&mut waiting);
         self.under_way = waiting.iter().find_map(|(chunk, rest)| {
-            let asker = if chunk.is_some() { Asker::Base } else { Asker::Secondhand };
+            let replica = replicas.find(context.map.range_of(&rest.start.home()).id);
+            let asker = match chunk {
+                Some(_) => Asker::Base,
+                None if replica.is_some_and(|it| !it.broken().is_empty()) => Asker::Convicted,
+                None => Asker::Secondhand,
+            };
             let manner = self.manners.choose_urgent(context, rest);
             comparer
                 .begin_unasked(context, replicas, asker, manner, rest)

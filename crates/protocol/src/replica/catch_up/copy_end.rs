@@ -1,9 +1,11 @@
 //! W11: what a source proves before the end of a copy leaves.
 //!
-//! Each chunk has added up, but a row may have gone wrong behind the pass, and the tail has what was made of it. So the end
-//! waits for a proof of the values that the tail has met, and that no fellow has compared. That is few keys, or there is no
-//! time for it: a stretch takes milliseconds, and the range forgets meanwhile. While a fellow is current, W1 will compare
-//! all but the sums, and W7 can compare those.
+//! Each chunk has added up, but a row may have gone wrong behind the pass, and the tail has what was made of it. So the source
+//! proves the values that the tail has met, and that no fellow has compared.
+//!
+//! While a fellow is current the range goes on forgetting, so an end that waited would leave its receiver behind. The source
+//! then proves only a few keys, since a stretch takes milliseconds, and lets the tail flow meanwhile. W1 compares all but the
+//! sums of what that leaves out.
 
 use tessera_model::{CellView, NodeId};
 
@@ -13,24 +15,30 @@ use crate::format::attempt::ShareId;
 use crate::format::stretches::Stretches;
 use crate::replica::checks::Checker;
 
-/// `forgotten` has the unchecked sums that the source has forgotten during the copy. `None` if the receiver had better be
-/// second-hand (W5).
-pub(super) fn keys_to_prove(
+pub(super) enum EndProof {
+    /// The end is made first, and leaves once these keys have added up.
+    OfAll(Stretches<()>),
+    /// The end is made after that.
+    OfFew(Stretches<()>),
+}
+
+/// `forgotten` has the unchecked sums that the source has forgotten during the copy.
+pub(super) fn choose(
     context: &Context,
     ours: Holdings,
     checker: &Checker,
     receiver: NodeId,
     forgotten: &Stretches<()>,
-) -> Option<Stretches<()>> {
-    let mut sums = checker.unchecked_sums(context, ours.records, |_, _| true);
+) -> EndProof {
+    let latest = checker.unchecked_sums(context, ours.records, |_, _| true);
+    let mut sums = latest.clone();
     sums.join(forgotten);
     let mut all = uncompared_values(context, ours);
     all.join(&sums);
-    if all.has_only_keys() || !has_a_current_fellow(context, ours, receiver) {
-        Some(all)
-    } else {
-        sums.has_only_keys().then_some(sums)
+    if !has_a_current_fellow(context, ours, receiver) {
+        return EndProof::OfAll(all);
     }
+    EndProof::OfFew([all, sums, latest].into_iter().find(Stretches::has_only_keys).unwrap_or_default())
 }
 
 fn uncompared_values(context: &Context, Holdings { floors, records, .. }: Holdings) -> Stretches<()> {

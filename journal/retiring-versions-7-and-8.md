@@ -71,9 +71,12 @@ holder may be dead code. I left it, since I have no proof.
 - The committed folders of versions 7, 8 (two) and 9 open on real processes, reach version 9 by themselves, pass the audit and
   `check`, and are finalized.
 - `scripts/upgrade/migrate.py` has 0.9.0 serve 1,000 transfers and two moves a second on five nodes. It upgrades one node
-  too early and rolls it back, then kills all five and starts this build. At both versions a write committed 0.7 s after the start,
-  no transfer failed, and the audit was clean. That is one run of each, on four cores.
-- 190 seeds from each version pass with faults during the migration.
+  too early and rolls it back, then kills all five and starts this build. In three runs of each version, on four shared cores,
+  a write committed 0.7 to 2.0 s after the start. No transfer failed, and each audit was clean.
+- 490 seeds from each version pass with faults during the migration.
+- The rolling upgrade from 0.9.0, back and up again ran on three successive builds, with no error and clean audits. Their longest
+  stalls were 60, 452 and 102 ms, so **the second failed** the limit of 250 ms. It stalled once during the rollback, and
+  again 20 s after `finalize`, while the machine's load average was about 80 on 32 cores. That is the likely cause, but it was not shown.
 
 The simulator can no longer make a client's attempt of version 7 or 8, since no node takes one. What those mean is tested only
 by the folders, that script and unit tests. The mutant `Q2-absent-in-old-bundles` became a unit test for that reason.

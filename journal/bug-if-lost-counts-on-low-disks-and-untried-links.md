@@ -1,7 +1,7 @@
 # `status --if-lost` exited with 0 before losses that stopped payments
 
 **Found** by asking it on three processes beside each fault, and then causing the loss and writing. It was right beside
-tight and full disks, a refilling node, and nodes of 0.9.0. It was wrong in three cases.
+tight and full disks, a refilling node, nodes of 0.9.0, and when asked through a node with a stale map. It was wrong in three cases.
 
 **A disk that is low on room counted as fit.** Such a disk follows its ranges, but counts towards no majority for a put or
 an add. With two of three disks low, the command said that all ranges would outlast the third node's loss, while writes
@@ -25,6 +25,7 @@ is also probed only in its turn, at one peer a second, so the more peers a node 
 | The command asks for probes, and a peer counts only if it echoes one within a second | **Chosen.** |
 
 Each node polls for the echoes every 50 ms, so a sound cluster answers about that much later, and one with a dead node a
-second later. Nodes of 0.9.0 ignore the request and answer as before.
+second later. On 120 processes that shared four cores, with 2,000 ranges, five runs took 0.28 to 0.38 s, where plain
+`status` took 0.15 s. Nodes of 0.9.0 ignore the request and answer as before.
 
 **Tests.** `if_lost_does_not_count_on_a_disk_that_is_low_on_room`, `if_lost_counts_the_nodes_…` and `if_lost_tries_the_links_…`.

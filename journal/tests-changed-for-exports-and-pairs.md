@@ -53,7 +53,7 @@ gains nothing until its nodes or its clients are told of regions.
 
 ## What else was tried
 
-Two runs of three minutes on nine processes went from three replicas to five and back, under audited transfers and a backup.
+Three runs of about three minutes on nine processes went from three replicas to five and back, under audited transfers and a backup.
 One learner was held while the other was wiped, killed, restarted, paused, drained or disowned, or the move was cancelled or
 the setting flipped. Leavers and stayers were killed on the way down. No range was seen with four replicas, the audits and
 `check` passed, and the archive equalled the cluster. The same held beside nodes of 0.9.0, with `finalize` in mid-growth,

@@ -6105,7 +6105,6 @@ type ProveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6152,13 +6151,6 @@ func (x *ProveRequest) GetEnd() []byte {
 		return x.End
 	}
 	return nil
-}
-
-func (x *ProveRequest) GetRepair() bool {
-	if x != nil {
-		return x.Repair
-	}
-	return false
 }
 
 type ProveResponse struct {
@@ -7071,11 +7063,10 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rListedOutcome\x12\x19\n" +
 	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"N\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"6\n" +
 	"\fProveRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
-	"\x06repair\x18\x03 \x01(\bR\x06repair\"\xab\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xab\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x129\n" +
 	"\x06broken\x18\x02 \x03(\v2!.tessera.v1.ProveResponse.StretchR\x06broken\x12\x1a\n" +
@@ -7122,7 +7113,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\x9c\r\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xe3\r\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -7137,7 +7128,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\aConfirm\x12\x1a.tessera.v1.ConfirmRequest\x1a\x1b.tessera.v1.ConfirmResponse\x12E\n" +
 	"\bOverrule\x12\x1b.tessera.v1.OverruleRequest\x1a\x1c.tessera.v1.OverruleResponse\x12B\n" +
 	"\aCompare\x12\x1a.tessera.v1.CompareRequest\x1a\x1b.tessera.v1.CompareResponse\x12<\n" +
-	"\x05Prove\x12\x18.tessera.v1.ProveRequest\x1a\x19.tessera.v1.ProveResponse\x12Q\n" +
+	"\x05Prove\x12\x18.tessera.v1.ProveRequest\x1a\x19.tessera.v1.ProveResponse\x12E\n" +
+	"\x0eProveAndRepair\x12\x18.tessera.v1.ProveRequest\x1a\x19.tessera.v1.ProveResponse\x12Q\n" +
 	"\fListOutcomes\x12\x1f.tessera.v1.ListOutcomesRequest\x1a .tessera.v1.ListOutcomesResponse\x12Q\n" +
 	"\fProbeArchive\x12\x1f.tessera.v1.ProbeArchiveRequest\x1a .tessera.v1.ProbeArchiveResponse\x12?\n" +
 	"\x06CutNow\x12\x19.tessera.v1.CutNowRequest\x1a\x1a.tessera.v1.CutNowResponse\x12K\n" +
@@ -7354,46 +7346,48 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	63, // 77: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
 	84, // 78: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
 	89, // 79: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
-	86, // 80: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
-	47, // 81: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	49, // 82: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	51, // 83: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	53, // 84: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	56, // 85: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	58, // 86: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	45, // 87: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	68, // 88: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
-	70, // 89: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
-	72, // 90: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
-	5,  // 91: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	9,  // 92: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	11, // 93: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	13, // 94: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	17, // 95: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	19, // 96: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	30, // 97: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	33, // 98: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	37, // 99: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	39, // 100: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	83, // 101: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	62, // 102: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	77, // 103: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	85, // 104: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	90, // 105: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
-	87, // 106: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
-	48, // 107: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	50, // 108: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	52, // 109: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	54, // 110: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	57, // 111: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	60, // 112: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	46, // 113: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	69, // 114: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
-	71, // 115: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
-	73, // 116: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
-	6,  // 117: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	92, // [92:118] is the sub-list for method output_type
-	66, // [66:92] is the sub-list for method input_type
+	89, // 80: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
+	86, // 81: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	47, // 82: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	49, // 83: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	51, // 84: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	53, // 85: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	56, // 86: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	58, // 87: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	45, // 88: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	68, // 89: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
+	70, // 90: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
+	72, // 91: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
+	5,  // 92: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	9,  // 93: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	11, // 94: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	13, // 95: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	17, // 96: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	19, // 97: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	30, // 98: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	33, // 99: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	37, // 100: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	39, // 101: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	83, // 102: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	62, // 103: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	77, // 104: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	85, // 105: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	90, // 106: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
+	90, // 107: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
+	87, // 108: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	48, // 109: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	50, // 110: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	52, // 111: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	54, // 112: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	57, // 113: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	60, // 114: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	46, // 115: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	69, // 116: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
+	71, // 117: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
+	73, // 118: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
+	6,  // 119: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	93, // [93:120] is the sub-list for method output_type
+	66, // [66:93] is the sub-list for method input_type
 	66, // [66:66] is the sub-list for extension type_name
 	66, // [66:66] is the sub-list for extension extendee
 	0,  // [0:66] is the sub-list for field type_name

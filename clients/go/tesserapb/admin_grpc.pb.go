@@ -19,31 +19,32 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Identify_FullMethodName     = "/tessera.v1.Admin/Identify"
-	Admin_Found_FullMethodName        = "/tessera.v1.Admin/Found"
-	Admin_Routing_FullMethodName      = "/tessera.v1.Admin/Routing"
-	Admin_Status_FullMethodName       = "/tessera.v1.Admin/Status"
-	Admin_Report_FullMethodName       = "/tessera.v1.Admin/Report"
-	Admin_Stuck_FullMethodName        = "/tessera.v1.Admin/Stuck"
-	Admin_Trace_FullMethodName        = "/tessera.v1.Admin/Trace"
-	Admin_Waits_FullMethodName        = "/tessera.v1.Admin/Waits"
-	Admin_Top_FullMethodName          = "/tessera.v1.Admin/Top"
-	Admin_Change_FullMethodName       = "/tessera.v1.Admin/Change"
-	Admin_Confirm_FullMethodName      = "/tessera.v1.Admin/Confirm"
-	Admin_Overrule_FullMethodName     = "/tessera.v1.Admin/Overrule"
-	Admin_Compare_FullMethodName      = "/tessera.v1.Admin/Compare"
-	Admin_Prove_FullMethodName        = "/tessera.v1.Admin/Prove"
-	Admin_ListOutcomes_FullMethodName = "/tessera.v1.Admin/ListOutcomes"
-	Admin_ProbeArchive_FullMethodName = "/tessera.v1.Admin/ProbeArchive"
-	Admin_CutNow_FullMethodName       = "/tessera.v1.Admin/CutNow"
-	Admin_ConfirmCut_FullMethodName   = "/tessera.v1.Admin/ConfirmCut"
-	Admin_FindWrites_FullMethodName   = "/tessera.v1.Admin/FindWrites"
-	Admin_WriteBase_FullMethodName    = "/tessera.v1.Admin/WriteBase"
-	Admin_Load_FullMethodName         = "/tessera.v1.Admin/Load"
-	Admin_Purge_FullMethodName        = "/tessera.v1.Admin/Purge"
-	Admin_Flaws_FullMethodName        = "/tessera.v1.Admin/Flaws"
-	Admin_ReadStored_FullMethodName   = "/tessera.v1.Admin/ReadStored"
-	Admin_Mend_FullMethodName         = "/tessera.v1.Admin/Mend"
+	Admin_Identify_FullMethodName       = "/tessera.v1.Admin/Identify"
+	Admin_Found_FullMethodName          = "/tessera.v1.Admin/Found"
+	Admin_Routing_FullMethodName        = "/tessera.v1.Admin/Routing"
+	Admin_Status_FullMethodName         = "/tessera.v1.Admin/Status"
+	Admin_Report_FullMethodName         = "/tessera.v1.Admin/Report"
+	Admin_Stuck_FullMethodName          = "/tessera.v1.Admin/Stuck"
+	Admin_Trace_FullMethodName          = "/tessera.v1.Admin/Trace"
+	Admin_Waits_FullMethodName          = "/tessera.v1.Admin/Waits"
+	Admin_Top_FullMethodName            = "/tessera.v1.Admin/Top"
+	Admin_Change_FullMethodName         = "/tessera.v1.Admin/Change"
+	Admin_Confirm_FullMethodName        = "/tessera.v1.Admin/Confirm"
+	Admin_Overrule_FullMethodName       = "/tessera.v1.Admin/Overrule"
+	Admin_Compare_FullMethodName        = "/tessera.v1.Admin/Compare"
+	Admin_Prove_FullMethodName          = "/tessera.v1.Admin/Prove"
+	Admin_ProveAndRepair_FullMethodName = "/tessera.v1.Admin/ProveAndRepair"
+	Admin_ListOutcomes_FullMethodName   = "/tessera.v1.Admin/ListOutcomes"
+	Admin_ProbeArchive_FullMethodName   = "/tessera.v1.Admin/ProbeArchive"
+	Admin_CutNow_FullMethodName         = "/tessera.v1.Admin/CutNow"
+	Admin_ConfirmCut_FullMethodName     = "/tessera.v1.Admin/ConfirmCut"
+	Admin_FindWrites_FullMethodName     = "/tessera.v1.Admin/FindWrites"
+	Admin_WriteBase_FullMethodName      = "/tessera.v1.Admin/WriteBase"
+	Admin_Load_FullMethodName           = "/tessera.v1.Admin/Load"
+	Admin_Purge_FullMethodName          = "/tessera.v1.Admin/Purge"
+	Admin_Flaws_FullMethodName          = "/tessera.v1.Admin/Flaws"
+	Admin_ReadStored_FullMethodName     = "/tessera.v1.Admin/ReadStored"
+	Admin_Mend_FullMethodName           = "/tessera.v1.Admin/Mend"
 )
 
 // AdminClient is the client API for Admin service.
@@ -64,6 +65,7 @@ type AdminClient interface {
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*CompareResponse, error)
 	Prove(ctx context.Context, in *ProveRequest, opts ...grpc.CallOption) (*ProveResponse, error)
+	ProveAndRepair(ctx context.Context, in *ProveRequest, opts ...grpc.CallOption) (*ProveResponse, error)
 	ListOutcomes(ctx context.Context, in *ListOutcomesRequest, opts ...grpc.CallOption) (*ListOutcomesResponse, error)
 	ProbeArchive(ctx context.Context, in *ProbeArchiveRequest, opts ...grpc.CallOption) (*ProbeArchiveResponse, error)
 	CutNow(ctx context.Context, in *CutNowRequest, opts ...grpc.CallOption) (*CutNowResponse, error)
@@ -225,6 +227,16 @@ func (c *adminClient) Prove(ctx context.Context, in *ProveRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) ProveAndRepair(ctx context.Context, in *ProveRequest, opts ...grpc.CallOption) (*ProveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProveResponse)
+	err := c.cc.Invoke(ctx, Admin_ProveAndRepair_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListOutcomes(ctx context.Context, in *ListOutcomesRequest, opts ...grpc.CallOption) (*ListOutcomesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListOutcomesResponse)
@@ -353,6 +365,7 @@ type AdminServer interface {
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
 	Prove(context.Context, *ProveRequest) (*ProveResponse, error)
+	ProveAndRepair(context.Context, *ProveRequest) (*ProveResponse, error)
 	ListOutcomes(context.Context, *ListOutcomesRequest) (*ListOutcomesResponse, error)
 	ProbeArchive(context.Context, *ProbeArchiveRequest) (*ProbeArchiveResponse, error)
 	CutNow(context.Context, *CutNowRequest) (*CutNowResponse, error)
@@ -415,6 +428,9 @@ func (UnimplementedAdminServer) Compare(context.Context, *CompareRequest) (*Comp
 }
 func (UnimplementedAdminServer) Prove(context.Context, *ProveRequest) (*ProveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Prove not implemented")
+}
+func (UnimplementedAdminServer) ProveAndRepair(context.Context, *ProveRequest) (*ProveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProveAndRepair not implemented")
 }
 func (UnimplementedAdminServer) ListOutcomes(context.Context, *ListOutcomesRequest) (*ListOutcomesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOutcomes not implemented")
@@ -722,6 +738,24 @@ func _Admin_Prove_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ProveAndRepair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ProveAndRepair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ProveAndRepair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ProveAndRepair(ctx, req.(*ProveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListOutcomesRequest)
 	if err := dec(in); err != nil {
@@ -982,6 +1016,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Prove",
 			Handler:    _Admin_Prove_Handler,
+		},
+		{
+			MethodName: "ProveAndRepair",
+			Handler:    _Admin_ProveAndRepair_Handler,
 		},
 		{
 			MethodName: "ListOutcomes",

@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 use tessera_model::Span;
 use tessera_protocol::disk::{Completion, ReadWork};
 use tessera_store::{Proof, Store};
-use tokio::sync::oneshot;
 
 use crate::error::Fault;
-use crate::inbox::{Command, Inbox};
+use crate::inbox::Inbox;
 use crate::workers::Workers;
 use crate::{Handle, Meter, Meters, NotRunning};
 
@@ -103,10 +102,7 @@ impl Handle {
         span: Span,
         convicts: bool,
     ) -> Result<Result<Proof, tessera_store::Error>, NotRunning> {
-        let work = |sender: oneshot::Sender<_>| {
-            Command::Purge(Box::new(|disk| _ = sender.send(prove(&disk.store, span))))
-        };
-        let proof = self.command(work).await?;
+        let proof = self.on_disk(|disk| prove(&disk.store, span)).await?;
         if let Ok(Proof { broken, .. }) = &proof {
             raise_alarm(broken, self.meters());
             if convicts && !broken.is_empty() {

@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::codegen::http::request;
 use tonic::metadata::MetadataMap;
 
-use crate::admin::{archive, change, mending, overrule, prove, purge, restore};
+use crate::admin::{archive, change, mending, overrule, purge, restore};
 use crate::audit::{self, Action, Calls};
 use crate::grpc::{Call, QUESTION_BYTES_MAX, Services, ask};
 use crate::store::Store;
@@ -71,7 +71,9 @@ impl Rule {
             "ProbeArchive" => Self::Action(One, |it| Ok(archive::describe_probe(Message::decode(it)?))),
             "Compare" => Self::Action(Many, |_| Ok("check".into())),
             "ListOutcomes" => Self::Action(Many, |_| Ok("import --from-cluster".into())),
-            "Prove" => Self::Action(Many, |it| Ok(prove::describe(&Message::decode(it)?))),
+            // It shows no value and changes no row, and the check that it belongs to has been logged.
+            "Prove" => Self::Question(Privilege::Administer),
+            "ProveAndRepair" => Self::Action(Many, |_| Ok("check --repair".into())),
             "CutNow" => Self::Action(One, |_| Ok("backup now".into())),
             "WriteBase" => Self::Action(Many, |_| Ok("backup now --base".into())),
             "ConfirmCut" => Self::Action(One, |_| Ok("the check of a cut in the archive".into())),

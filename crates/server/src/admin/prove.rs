@@ -7,10 +7,13 @@ use tonic::Status;
 
 use super::compare::span_of;
 
-pub async fn step(node: &Handle, request: &pb::ProveRequest) -> Result<pb::ProveResponse, Status> {
+pub async fn step(
+    node: &Handle,
+    request: &pb::ProveRequest,
+    repairs: bool,
+) -> Result<pb::ProveResponse, Status> {
     let span = span_of(&request.start, &request.end)?;
-    let proof =
-        node.prove(span, request.repair).await.map_err(|error| Status::unavailable(error.to_string()))?;
+    let proof = node.prove(span, repairs).await.map_err(|error| Status::unavailable(error.to_string()))?;
     let proof = proof.map_err(|error| Status::unavailable(error.to_string()))?;
     let stretch = |span: &Span| pb::prove_response::Stretch {
         start: span.start.to_vec().into(),
@@ -21,9 +24,4 @@ pub async fn step(node: &Handle, request: &pb::ProveRequest) -> Result<pb::Prove
         broken: proof.broken.iter().map(stretch).collect(),
         unsealed: proof.unsealed.len() as u64,
     })
-}
-
-/// For the audit log.
-pub fn describe(request: &pb::ProveRequest) -> String {
-    if request.repair { "check --repair" } else { "check" }.into()
 }

@@ -108,7 +108,11 @@ async fn prove_on(
     {
         while !span.is_empty() {
             let [start, end] = [&span.start, &span.end].map(|key| Bytes::copy_from_slice(key));
-            let step = timeout(PATIENCE, admin.prove(pb::ProveRequest { start, end, repair })).await;
+            let request = pb::ProveRequest { start, end };
+            let step = async {
+                if repair { admin.prove_and_repair(request).await } else { admin.prove(request).await }
+            };
+            let step = timeout(PATIENCE, step).await;
             let step = step.map_err(|_| Status::deadline_exceeded("it did not answer"))??.into_inner();
             for stretch in step.broken {
                 let [start, end] = [stretch.start, stretch.end].map(|key| escape(&Key::new(key).home()));

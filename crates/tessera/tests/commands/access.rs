@@ -269,6 +269,7 @@ async fn a_watcher_sees_how_the_cluster_is_doing_and_no_row_key_or_secret() {
         admin.waits(pb::WaitsRequest::default()).await.err(),
         admin.compare(pb::CompareRequest::default()).await.err(),
         admin.prove(pb::ProveRequest::default()).await.err(),
+        admin.prove_and_repair(pb::ProveRequest::default()).await.err(),
         admin.list_outcomes(pb::ListOutcomesRequest::default()).await.err(),
     ] {
         assert_eq!(refusal.unwrap().code(), Code::PermissionDenied);

@@ -14,7 +14,7 @@ use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};
 
 const HOLDERS: [&str; 5] = ["n2", "oncall", "wallet", "reader", "feed1"];
 /// The calls that are not logged, each with how many of the holders may make it.
-const QUESTIONS: [(&str, usize); 11] = [
+const QUESTIONS: [(&str, usize); 12] = [
     ("Admin/Routing", 5),
     ("Admin/Identify", 2),
     ("Admin/Status", 2),
@@ -26,6 +26,7 @@ const QUESTIONS: [(&str, usize); 11] = [
     ("Admin/Waits", 1),
     ("Admin/Flaws", 1),
     ("Admin/Confirm", 0),
+    ("Admin/Prove", 0),
 ];
 
 fn start() -> Dev {

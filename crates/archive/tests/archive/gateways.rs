@@ -126,6 +126,22 @@ fn a_large_upload_may_take_longer_than_any_other_request() {
     archive.park((Timestamp(1), 1), &vec![7; 6 << 20]).unwrap();
 }
 
+/// The first try would wait for a minute, and then fail.
+#[test]
+fn a_large_upload_that_is_never_answered_is_sent_again() {
+    let (server, has_swallowed) = (Server::start(), Mutex::new(false));
+    let endpoint = proxy::start(&server.endpoint, move |request| {
+        let is_large = request.head.starts_with("PUT") && request.head.contains("/parked/");
+        if is_large && !std::mem::replace(&mut *has_swallowed.lock().unwrap(), true) {
+            std::thread::sleep(std::time::Duration::MAX);
+        }
+        request.forward()
+    });
+    let archive = Archive::create(URL, CLUSTER, at(&endpoint, &[("AWS_TIMEOUT", "5s")])).unwrap();
+    archive.park((Timestamp(1), 1), &vec![7; 6 << 20]).unwrap();
+    assert_eq!(archive.read_parked((Timestamp(1), 1), 0..2).unwrap(), [7, 7]);
+}
+
 /// An upload that a gateway has cut short fails, and the node then parks the file again.
 #[test]
 fn a_parked_file_that_was_cut_short_is_stored_anew() {

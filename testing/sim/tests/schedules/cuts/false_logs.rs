@@ -215,7 +215,7 @@ fn a_deceived_node_takes_no_later_generation_to_begin_at_forged_fences() {
     let copies = cluster.count(Event::CopyInstalled);
     cluster.lift(apart);
     cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > copies);
-    cluster.run_for(FORGETTING);
-    let (resolved, fence) = (cluster.node(3).duties()[0].resolved, cluster.node(1).duties()[0].resolved);
-    assert!(resolved <= fence + TICK * 2, "{resolved:?} is beyond {fence:?}");
+    cluster.run_for(ms(50));
+    let [first, second, deceived] = [1, 2, 3].map(|machine| cluster.node(machine).duties()[0].resolved);
+    assert!(deceived <= first.max(second), "{deceived:?} is beyond {first:?} and {second:?}");
 }

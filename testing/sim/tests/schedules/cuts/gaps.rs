@@ -139,7 +139,7 @@ fn an_add_that_was_stuck_through_copies_is_shipped_with_the_sum_of_its_order() {
     finish_without_a_gap(cluster);
 }
 
-/// `C4-intact-though-copied`. The attempt ends just before the copy, so the straggler still waits for it when that comes.
+/// The attempt ends just before the copy, so the straggler still waits for it when that comes.
 #[test]
 fn a_copy_that_has_the_stuck_attempt_ends_the_log_of_a_replica_that_still_awaits_it() {
     for versions in LAST_TWO {

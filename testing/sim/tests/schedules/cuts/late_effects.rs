@@ -5,9 +5,9 @@ use fastrand::Rng;
 use super::super::tallies::{add, opened};
 use super::*;
 
-fn without_backlogs() -> Script {
+fn without_backlogs(change: impl FnOnce(&mut Plan)) -> Script {
     let mut plan = Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) };
-    plan.limits.checkpoint_bytes = 64 << 10;
+    change(&mut plan);
     let mut cluster = opened(plan);
     cluster.start_backup(OPERATOR, TICK);
     cluster
@@ -44,8 +44,7 @@ fn end_without_a_gap(mut cluster: Script) {
 /// `C4-late-effects-dropped`, `C4-late-effects-unlogged`, `C5-late-effects-keep-their-sums`.
 #[test]
 fn overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
-    let mut cluster = opened(Plan { backlog_bytes: 0, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
-    cluster.start_backup(OPERATOR, TICK);
+    let mut cluster = without_backlogs(|_| ());
     withhold_parts(&mut cluster);
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
     leave_some_times_to_the_third(&mut cluster);
@@ -58,8 +57,8 @@ fn overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_wa
 /// `C4-late-effects-unjournaled`, `C4-late-effects-not-repeated`.
 #[test]
 fn the_writes_of_an_attempt_that_was_stuck_outlast_checkpoints_and_restarts() {
-    for rounds in [0, 4] {
-        let mut cluster = without_backlogs();
+    for (rounds, checkpoint_bytes) in [(0, 1 << 30), (4, 64 << 10)] {
+        let mut cluster = without_backlogs(|plan| plan.limits.checkpoint_bytes = checkpoint_bytes);
         withhold_parts(&mut cluster);
         add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
         leave_some_times_to_the_third(&mut cluster);
@@ -76,7 +75,7 @@ fn the_writes_of_an_attempt_that_was_stuck_outlast_checkpoints_and_restarts() {
 /// `C4-late-effects-kept-for-ever`.
 #[test]
 fn those_writes_are_dropped_once_the_straggler_is_back() {
-    let mut cluster = without_backlogs();
+    let mut cluster = without_backlogs(|_| ());
     withhold_parts(&mut cluster);
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
     cluster.run_for(FORGETTING * 2);
@@ -88,6 +87,34 @@ fn those_writes_are_dropped_once_the_straggler_is_back() {
     cluster.start(3);
     cluster.run_for(FORGETTING * 3);
     assert!(!(1..=3).any(|machine| remembers(&cluster, machine)));
+}
+
+/// `C4-intact-though-copied`, `C4-forgotten-taken-for-invalid`. Before version 10 no copy has those writes. The attempt ends
+/// and is forgotten while the copy is under way, and the straggler hears nothing of that.
+#[test]
+fn a_log_does_not_vouch_for_a_stuck_attempt_whose_writes_its_copy_does_not_bring() {
+    let mut cluster = without_backlogs(|plan| plan.versions = tessera_sim::Versions::Previous);
+    cluster.take_archive_away(OUTAGE);
+    let parts = withhold_parts(&mut cluster);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    write(&mut cluster);
+    let away = cluster.isolate(&[1]);
+    write(&mut cluster);
+    [2, 3].into_iter().for_each(|machine| cluster.hang_chunks(machine, FORGETTING * 3));
+    cluster.lift(away);
+    cluster.run_for(TICK);
+    let unheard = cluster.discard_messages(|parcel, message| {
+        parcel.to.0 == 1 && matches!(message, Message::Share(..) | Message::Range(_, ToRange::Progress(_)))
+    });
+    cluster.lift(parts);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    cluster.lift(unheard);
+    cluster.run_for(FORGETTING * 2);
+    // It then ships all that it has.
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && matches!(message, Message::Archived(..)));
+    cluster.take_archive_away(Duration::ZERO);
+    cluster.run_for(FORGETTING * 2);
+    finish_without_a_gap(cluster);
 }
 
 /// Adds and appends are stuck on two other ranges, which come back apart, while the replicas take copies in any order.

@@ -188,8 +188,8 @@ impl FloorTracker {
     }
 
     /// Drops what it has of retired generations, and of nodes that are no longer holders.
-    pub fn follow(&mut self, former: &Group, group: &Group) {
-        self.beginnings.follow(&former.range, &group.range, &self.reached);
+    pub fn follow(&mut self, former: &Group, group: &Group, streams: &Streams) {
+        self.beginnings.follow(&former.range, &group.range, &self.reached, streams);
         self.confine(group);
         self.check_if_behind();
         self.reports.follow(group);

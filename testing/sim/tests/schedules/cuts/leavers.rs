@@ -2,14 +2,17 @@
 
 use super::*;
 
-/// `C1-generation-begins-at-zero`. The learner stops waiting for the logs, and the attempt ends just as it gets its vote.
-/// The archive is away until the two replicas that stay have lost their logs.
+/// `C1-generation-begins-at-zero`, `C1-generation-begins-at-the-floor`. The learner stops waiting for the logs, and the attempt ends just as it gets its vote.
+/// The archive is away until the two replicas that stay have lost their logs. In some stories the attempt is no exception yet.
 #[test]
 fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move() {
-    for phase in 0..5 {
+    for (phase, is_exception) in (0..5).flat_map(|phase| [(phase, true), (phase, false)]) {
         let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
         // The last steps then fit between two fences.
         plan.timing.grace = ms(4);
+        if !is_exception {
+            plan.timing.straggler = ms(60_000);
+        }
         let mut cluster = backed_up(plan);
         cluster.take_archive_away(OUTAGE);
         let parts = cluster.hold_messages(is_a_part);

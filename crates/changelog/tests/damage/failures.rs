@@ -153,6 +153,14 @@ fn a_log_goes_on_parking_until_what_it_has_parked_is_shipped() {
 }
 
 #[test]
+fn a_log_that_has_parked_outlasts_a_moment_in_which_its_disk_has_little_room() {
+    let (log, archive) = stuck();
+    log.set_room((1 << 20) / 3);
+    append_and_write(&log, 302..303);
+    assert_eq!((ship_from(&log, &archive), log.losses()), (Some(2..303), 0));
+}
+
+#[test]
 fn a_parked_file_is_given_up_only_after_minutes_and_costs_no_later_write() {
     let (log, archive) = stuck();
     let (mut lacking, lost) = (archive.clone(), *archive.keys().nth(3).unwrap());

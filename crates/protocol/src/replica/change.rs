@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessera_map::{Cause, Change, Move, Nodes, Step, majority};
-use tessera_model::{Epoch, Instant, NodeId};
+use tessera_model::{Epoch, Instant, NodeId, Timestamp};
 
 use super::catch_up::{CatchUp, Holdings};
 use super::group::Group;
@@ -37,6 +37,8 @@ pub(super) struct Stepper {
     learner_stranded: Duration,
     /// The replicas that have said that the learner is silent, this one included, and when each last did.
     silent_to: BTreeMap<NodeId, Instant>,
+    /// For a learner: up to when the replicas have marked their change logs.
+    marked: BTreeMap<NodeId, Timestamp>,
 }
 
 impl Stepper {
@@ -49,6 +51,7 @@ impl Stepper {
             watched: Duration::ZERO,
             learner_stranded: Duration::ZERO,
             silent_to: BTreeMap::new(),
+            marked: BTreeMap::new(),
         }
     }
 
@@ -88,6 +91,14 @@ impl Stepper {
         if group.range.movement.as_ref().is_some_and(|movement| movement.since == since) {
             self.silent_to.insert(from, context.now());
         }
+    }
+
+    pub fn on_marked(&mut self, from: NodeId, time: Timestamp) {
+        self.marked.insert(from, time);
+    }
+
+    pub fn is_marked_by_a_majority(&self, group: &Group, time: Timestamp) -> bool {
+        majority(group.range.replicas(), |node| self.marked.get(&node) >= Some(&time))
     }
 
     /// `is_ready` says whether this replica, if it is the learner, could begin to vote.

@@ -90,31 +90,71 @@ fn those_writes_are_dropped_once_the_straggler_is_back() {
 }
 
 /// `C4-intact-though-copied`, `C4-forgotten-taken-for-invalid`. Before version 10 no copy has those writes. The attempt ends
-/// and is forgotten while the copy is under way, and the straggler hears nothing of that.
+/// and is forgotten while the copy is under way, and in one story the straggler hears nothing of that.
 #[test]
 fn a_log_does_not_vouch_for_a_stuck_attempt_whose_writes_its_copy_does_not_bring() {
-    let mut cluster = without_backlogs(|plan| plan.versions = tessera_sim::Versions::Previous);
-    cluster.take_archive_away(OUTAGE);
-    let parts = withhold_parts(&mut cluster);
+    for is_deaf in [false, true] {
+        let mut cluster = without_backlogs(|plan| plan.versions = tessera_sim::Versions::Previous);
+        cluster.take_archive_away(OUTAGE);
+        let parts = withhold_parts(&mut cluster);
+        add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+        write(&mut cluster);
+        let away = cluster.isolate(&[1]);
+        write(&mut cluster);
+        [2, 3].into_iter().for_each(|machine| cluster.hang_chunks(machine, FORGETTING * 3));
+        cluster.lift(away);
+        cluster.run_for(TICK);
+        let unheard = cluster.discard_messages(move |parcel, message| {
+            let has_floors =
+                matches!(message, Message::Range(_, ToRange::Progress(_) | ToRange::Subscribed { .. }));
+            parcel.to.0 == 1 && (is_deaf && has_floors || matches!(message, Message::Share(..)))
+        });
+        cluster.lift(parts);
+        cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+        cluster.lift(unheard);
+        cluster.run_for(FORGETTING * 2);
+        // It then ships all that it has.
+        cluster
+            .discard_messages(|parcel, message| parcel.to.0 == 1 && matches!(message, Message::Archived(..)));
+        cluster.take_archive_away(Duration::ZERO);
+        cluster.run_for(FORGETTING * 2);
+        finish_without_a_gap(cluster);
+    }
+}
+
+/// An open bug. A replica that has missed the end of a generation no longer knows what its log waits for.
+#[test]
+#[should_panic = "the archive has a gap"]
+fn the_last_copy_may_come_after_a_split() {
+    let mut cluster = without_backlogs(|_| ());
+    withhold_parts(&mut cluster);
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    leave_some_times_to_the_third(&mut cluster);
+    cluster.kill(3);
+    cluster.lift_all();
+    cluster.propose(OPERATOR, tessera_map::Change::Split(Key::new("k0.m")));
     write(&mut cluster);
-    let away = cluster.isolate(&[1]);
+    end_without_a_gap(cluster);
+}
+
+/// Only 3 executes while 1 takes its copy, and goes down before its floors have reached the end of that. Nothing is forgotten
+/// without 2 meanwhile, so that one needs no copy.
+#[test]
+fn a_replica_that_has_executed_alone_may_go_down_as_its_copy_is_installed() {
+    let mut cluster = without_backlogs(|_| ());
+    cluster.kill(1);
     write(&mut cluster);
-    [2, 3].into_iter().for_each(|machine| cluster.hang_chunks(machine, FORGETTING * 3));
-    cluster.lift(away);
-    cluster.run_for(TICK);
-    let unheard = cluster.discard_messages(|parcel, message| {
-        parcel.to.0 == 1 && matches!(message, Message::Share(..) | Message::Range(_, ToRange::Progress(_)))
-    });
-    cluster.lift(parts);
-    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
-    cluster.lift(unheard);
-    cluster.run_for(FORGETTING * 2);
-    // It then ships all that it has.
-    cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && matches!(message, Message::Archived(..)));
-    cluster.take_archive_away(Duration::ZERO);
-    cluster.run_for(FORGETTING * 2);
-    finish_without_a_gap(cluster);
+    cluster.kill(2);
+    cluster.start(1);
+    while cluster.count(Event::CopyInstalled) == 0 {
+        add(&mut cluster, 7, &[("k0", 1000)]);
+        cluster.run_for(ms(50));
+    }
+    cluster.kill(3);
+    cluster.start(2);
+    write(&mut cluster);
+    write(&mut cluster);
+    end_without_a_gap(cluster);
 }
 
 /// Adds and appends are stuck on two other ranges, which come back apart, while the replicas take copies in any order.

@@ -1,5 +1,6 @@
 //! A leaver's log reaches the start of its learner's, however soon the move ends after an attempt that was stuck.
 
+use super::super::tallies::{add, opened};
 use super::*;
 
 /// `C1-generation-begins-at-zero`, `C1-generation-begins-at-the-floor`. The learner stops waiting for the logs, and the attempt ends just as it gets its vote.
@@ -32,4 +33,24 @@ fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move()
         }
         finish_without_a_gap(cluster);
     }
+}
+
+/// `C4-newcomer-goes-by-floors`. Adds have passed one another, so each replica's next mark waits for a proof.
+#[test]
+fn moves_that_are_quicker_than_proofs_leave_no_gap() {
+    let mut cluster = opened(plan(&[&[1, 2, 3], &[4, 5, 6]]));
+    cluster.start_backup(OPERATOR, TICK);
+    cluster.slow_proofs(ms(6000));
+    let parts = cluster.hold_messages(is_a_part);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    cluster.run_for(ms(50));
+    add(&mut cluster, 7, &[("k0", 20)]);
+    cluster.run_until(|cluster| cluster.count(Event::TallyPassed) > 0);
+    cluster.lift(parts);
+    cluster.run_for(TICK * 2);
+    cluster.slow_proofs(Duration::ZERO);
+    for (from, to) in [(1, 4), (2, 5), (3, 6)] {
+        move_range(&mut cluster, 1, from, to);
+    }
+    finish_without_a_gap(cluster);
 }

@@ -17,10 +17,10 @@ fn place_on<const N: usize>(dev: &Dev, wanted: [&str; N]) {
     }
 }
 
-#[test]
-fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes() {
-    let (mut place, old) = (Place::folder(), ["n4", "n5", "n6"]);
-    let (dev, mut bank, first) = start("--nodes 6 --zones 1 --ranges 1", &place);
+/// The archive is left away. n4 to n6 are drained and killed with unshipped writes.
+fn with_last_copies_on_dead_nodes(place: &mut Place) -> (Dev, Bank, u64) {
+    let old = ["n4", "n5", "n6"];
+    let (dev, mut bank, first) = start("--nodes 6 --zones 1 --ranges 1", place);
     dev.run("settings --autopilot paused").succeeds();
     place_on(&dev, old);
     place.go_away();
@@ -29,6 +29,13 @@ fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes()
     let drains = old.map(|name| dev.spawn(["node", "drain", name]));
     drains.into_iter().for_each(|mut drain| drop(drain.wait().succeeds()));
     old.into_iter().for_each(|name| kill(&dev, name));
+    (dev, bank, first)
+}
+
+#[test]
+fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes() {
+    let mut place = Place::folder();
+    let (dev, bank, first) = with_last_copies_on_dead_nodes(&mut place);
     dev.run("node remove n4").fails(4, "may have the last copy of unshipped writes");
     place.come_back();
     back_up(&dev, &bank, "now");
@@ -51,16 +58,8 @@ fn a_silent_node_is_not_removed_while_it_may_have_the_last_copy_of_some_writes()
 #[test]
 fn a_feed_fails_while_the_only_nodes_with_some_writes_are_down_and_goes_on_once_one_is_back() {
     use tessera_client::feed::{Feed, Options};
-    let (mut place, old) = (Place::folder(), ["n4", "n5", "n6"]);
-    let (dev, mut bank, first) = start("--nodes 6 --zones 1 --ranges 1", &place);
-    dev.run("settings --autopilot paused").succeeds();
-    place_on(&dev, old);
-    place.go_away();
-    bank.wait_for_transfers(100);
-    bank.close();
-    let drains = old.map(|name| dev.spawn(["node", "drain", name]));
-    drains.into_iter().for_each(|mut drain| drop(drain.wait().succeeds()));
-    old.into_iter().for_each(|name| kill(&dev, name));
+    let mut place = Place::folder();
+    let (dev, bank, first) = with_last_copies_on_dead_nodes(&mut place);
     place.come_back();
 
     let mut command = place.spawn(&format!("feed --since {first} --patience 1s"));

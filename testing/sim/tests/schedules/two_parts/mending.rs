@@ -44,13 +44,16 @@ fn with_a_wrong_spare(row: Option<&str>) -> Script {
 
 #[test]
 fn a_replica_takes_its_lost_row_from_a_straggler_and_none_of_its_stale_ones() {
-    for (row, restarts) in [(Some("90"), false), (None, false), (None, true)] {
+    let restarts = [5, 8, 12, 20].map(|after| (None, Some(ms(after))));
+    for (row, restart) in [(Some("90"), None), (None, None)].into_iter().chain(restarts) {
         let mut cluster = with_a_wrong_spare(row);
         cluster.mend(1, 1, 3, false);
-        if restarts {
-            cluster.run_for(ms(3));
-            cluster.kill(1);
+        if let Some(after) = restart {
+            cluster.run_for(after);
+            cluster.crash(1);
             cluster.start(1);
+            cluster.run_for(ms(500));
+            cluster.overrule(1, cluster.word_for(1));
         }
         cluster.run_for(FORGETTING * 5);
         assert_balance(&cluster, &[1, 3], SPARE, "7");

@@ -26,6 +26,8 @@ A forged row shows no objection, so keeping its replica can still undo a payment
 ## What real processes showed
 
 - A wrong row that is planted in a stopped node is found as that node starts, if its stretch has yet to be cut at the ranges' edges. The node was repaired before the test could kill the third replica, so the tests cut the stretches first.
+- An independent, model-run test followed the first manual word for word, and made 8,000,000. No rows had fitted, nothing named the wrong key, and the operator kept its replica by force. The right replica then returned, and the manual said to keep the same node, which no longer needed force.
+  The command now lists the keys that differ, a forced keep says which keys did not add up, and the manual says to decide anew. Nothing remembers that a replica was kept by force.
 - A hole is ended only by a clear, which also ends the change log's stretch there. If no other replica has marked that time, the archive gets a gap, as after a patch. This is from the code, and has no test.
 
 ## Figures
@@ -38,12 +40,12 @@ The simulator's operator now mends before it keeps. In storms under `--harsh-wro
 | stored, repeatedly | 900 | 3 | 9 | 6 |
 
 Five of those six had wrong rows on two replicas. In the sixth, 7400613, the wrong replica was a lone witness for 0.3 s, which is a stated limit that the storm's excuses miss. In none had a mend or a winner's word been used before the fault showed.
-On real processes the three tests of the command take 12 s together, most of it the wait for a halt. It was not timed on a large range.
+On real processes the tests of the command take about 12 s side by side, most of it the wait for a halt. It was not timed on a large range.
 
 ## A bug that the storms found
 
 Three of the first 600 storms with repeated plantings never ended. A replica keeps 16 closed disputes, and took any other for news, which it sent to all holders. With 34 in flight, each pushed another out, and their number doubled at every hop: 11,771 messages in the last 20 ms of one trace.
-The rule is older than seals. Keeping them for some seconds would only have raised the number. A replica now passes on no closed dispute that it has merely been told of, since those who knew it open have done so.
+The rule is older than seals. [A fix for the comparer's disputes alone](seals-in-the-protocol.md) came first, but a script showed the same with 20 settled ones, so this rule has replaced it. Keeping them for some seconds would only have raised the number. A replica now passes on no closed dispute that it has merely been told of, since those who knew it open have done so.
 
 ## A seed that needed an operator
 

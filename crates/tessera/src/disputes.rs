@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Reports};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::founding::now;
-use crate::mend::Replica;
+use crate::mend::{self, Replica};
 use crate::output::{escape, note, some_of};
 
 /// For how long a dispute that has ended is still shown.
@@ -122,12 +122,21 @@ pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, force: bool, co
              Keep another node, or try `tessera range mend {range}`. As a last resort, add --force"
         )));
     }
+    let replica = if force { Replica::of(cluster, member, range).await.ok() } else { None };
+    let broken = replica.map(|it| it.flaws.broken).unwrap_or_default();
     let ruling = Ruling::KeepRows(pb::KeptRows { name: name.into(), range: range.0, force });
     if !overrule(cluster, &[member.id], ruling).await? {
         return Err(Exit::Refused.because(format!(
             "range {range} has not halted on {name} over replicas that differ, or {name} lacks some of its rows, \
              so nothing was changed; see `tessera status`"
         )));
+    }
+    if !broken.is_empty() {
+        note(format_args!(
+            "the rows of {name} {} did not add up, and now count as right. Write the right values yourself. If a replica \
+             returns and differs there, it is likely the right one",
+            some_of(broken.iter().map(mend::in_words))
+        ));
     }
     common.print(
         json!({"range": range, "resumed": true, "kept": name}),

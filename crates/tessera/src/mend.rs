@@ -10,6 +10,7 @@ use serde_json::json;
 use tessera_model::RangeId;
 
 use self::plan::Plan;
+pub use self::plan::in_words;
 pub use self::replica::Replica;
 use crate::cluster::Cluster;
 use crate::common::Common;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tessera_api::pb;
-use tessera_model::{Key, RequestId, Version};
+use tessera_model::{Key, RequestId, Span, Version};
 use tessera_protocol::Evidence;
 use tonic::{Code, Status};
 
@@ -25,6 +25,8 @@ pub struct Plan<'a> {
     unmended: Vec<pb::KeySpan>,
     /// By their listed keys.
     changes: BTreeMap<Bytes, Change<'a>>,
+    /// The values on which a fellow differs where no rows fit. The wrong ones are likely among them.
+    suspects: BTreeMap<Bytes, Change<'a>>,
 }
 
 struct Change<'a> {
@@ -37,7 +39,8 @@ struct Change<'a> {
 impl<'a> Plan<'a> {
     pub async fn make(replica: &'a Replica, all: &'a [Replica]) -> Result<Self> {
         let unmended = replica.flawed_spans().cloned().collect();
-        let mut plan = Self { replica, mended: vec![], unmended, changes: BTreeMap::new() };
+        let mut plan =
+            Self { replica, mended: vec![], unmended, changes: BTreeMap::new(), suspects: BTreeMap::new() };
         let ours = plan.read(replica).await.map_err(|status| plan.failure(&status, Exit::Unreachable))?;
         for fellow in all.iter().filter(|it| it.id != replica.id) {
             if !plan.mends_all()
@@ -51,6 +54,8 @@ impl<'a> Plan<'a> {
                 ));
             }
         }
+        let suspects = std::mem::take(&mut plan.suspects).into_iter();
+        plan.suspects = suspects.filter(|(key, _)| lies_in(&plan.unmended, key)).collect();
         Ok(plan)
     }
 
@@ -70,10 +75,20 @@ impl<'a> Plan<'a> {
             value: None,
             version: Version::default().to_bytes().to_vec().into(),
         };
-        let surplus =
-            ours.keys().filter(|key| !theirs.contains_key(*key) && self.is_unmended(key)).map(absent);
+        let surplus = ours
+            .keys()
+            .filter(|key| {
+                !theirs.contains_key(*key)
+                    && lies_in(&self.unmended, key)
+                    && !lies_in(&fellow.flaws.gaps, key)
+            })
+            .map(absent);
         let differing = theirs.values().filter(|row| ours.get(&row.key) != Some(row)).cloned();
         let rows = Vec::from_iter(differing.chain(surplus));
+        let change = |new: pb::StoredRow| {
+            (new.key.clone(), Change { old: ours.get(&new.key).cloned(), new, giver: &fellow.id.name })
+        };
+        self.suspects.extend(rows.iter().filter(|row| Span::data().contains(&row.key)).cloned().map(change));
         if rows.iter().map(weight).sum::<usize>() > OFFER_BYTES_MAX {
             return Err(Status::out_of_range("too many of its rows differ"));
         }
@@ -81,17 +96,14 @@ impl<'a> Plan<'a> {
         let fit = self.replica.offer(request).await?;
         self.unmended.retain(|span| !fit.spans.contains(span));
         self.mended.extend(fit.spans);
-        for new in fit.changes {
-            let old = ours.get(&new.key).cloned();
-            self.changes.insert(new.key.clone(), Change { old, new, giver: &fellow.id.name });
-        }
+        self.changes.extend(fit.changes.into_iter().map(change));
         Ok(())
     }
+}
 
-    fn is_unmended(&self, listed: &[u8]) -> bool {
-        let home = Key::new(listed).home();
-        self.unmended.iter().any(|span| *span.start <= *home && *home < *span.end)
-    }
+fn lies_in(spans: &[pb::KeySpan], listed: &[u8]) -> bool {
+    let home = Key::new(listed).home();
+    spans.iter().any(|span| *span.start <= *home && *home < *span.end)
 }
 
 /// Showing it.
@@ -123,24 +135,29 @@ impl Plan<'_> {
         if self.mends_anything() && self.changes.is_empty() {
             lines.push(format!("{name}: adds up with no row changed"));
         }
-        let unmended = self.unmended.iter().map(|span| {
-            format!("{name}: no rows fit from {} up to {}", escape(&span.start), escape(&span.end))
-        });
-        lines.into_iter().chain(unmended).collect()
+        lines.extend(self.unmended.iter().map(|span| format!("{name}: no rows fit {}", in_words(span))));
+        let suspects = self.suspects.values().take(LINES_MAX);
+        lines.extend(suspects.map(|it| format!("{name}: {}", it.as_difference())));
+        if self.suspects.len() > LINES_MAX {
+            lines.push(format!("{name}: and {}", count(self.suspects.len() - LINES_MAX, "more difference")));
+        }
+        lines
     }
 
     pub fn json(&self) -> Value {
-        let value = |row: Option<&pb::StoredRow>| row?.value.as_deref().map(escape);
-        let changes = self.changes.values().map(|it| {
-            json!({
-                "row": it.subject(), "was": value(it.old.as_ref()), "becomes": value(Some(&it.new)),
-                "from": it.giver, "goes_back": it.goes_back(),
-            })
-        });
-        let unmended =
-            self.unmended.iter().map(|it| json!({"start": escape(&it.start), "end": escape(&it.end)}));
-        json!({"node": self.replica.id.name, "changes": Vec::from_iter(changes), "unmended": Vec::from_iter(unmended)})
+        let span = |it: &pb::KeySpan| json!({"start": escape(&it.start), "end": escape(&it.end)});
+        json!({
+            "node": self.replica.id.name,
+            "changes": Vec::from_iter(self.changes.values().map(Change::json)),
+            "unmended": Vec::from_iter(self.unmended.iter().map(span)),
+            "differences": Vec::from_iter(self.suspects.values().map(Change::json)),
+        })
     }
+}
+
+pub fn in_words(span: &pb::KeySpan) -> String {
+    let start = if span.start.is_empty() { "the lowest key".into() } else { escape(&span.start) };
+    format!("from {start} up to {}", escape(&span.end))
 }
 
 /// Making it.
@@ -219,12 +236,27 @@ impl Change<'_> {
         }
     }
 
+    fn values(&self) -> [Option<&[u8]>; 2] {
+        [self.old.as_ref(), Some(&self.new)].map(|row| row?.value.as_deref())
+    }
+
+    fn shown_values(&self) -> [String; 2] {
+        self.values().map(|value| value.map_or("absent".into(), |it| escape(Evidence::shown(it))))
+    }
+
     fn in_words(&self) -> String {
-        let shown = |row: Option<&pb::StoredRow>| {
-            row.and_then(|row| row.value.as_deref()).map_or("absent".into(), |it| escape(Evidence::shown(it)))
-        };
-        let (subject, old, new) = (self.subject(), shown(self.old.as_ref()), shown(Some(&self.new)));
-        let warning = if self.goes_back() { " (this goes back)" } else { "" };
-        format!("{subject} is {old}, and becomes {new}, as on {}{warning}", self.giver)
+        let ([old, new], warning) =
+            (self.shown_values(), if self.goes_back() { " (this goes back)" } else { "" });
+        format!("{} is {old}, and becomes {new}, as on {}{warning}", self.subject(), self.giver)
+    }
+
+    fn as_difference(&self) -> String {
+        let [ours, theirs] = self.shown_values();
+        format!("{} may be wrong: it is {ours}, and {theirs} on {}", self.subject(), self.giver)
+    }
+
+    fn json(&self) -> Value {
+        let [was, becomes] = self.values().map(|value| value.map(escape));
+        json!({"row": self.subject(), "was": was, "becomes": becomes, "from": self.giver, "goes_back": self.goes_back()})
     }
 }

@@ -161,3 +161,25 @@ fn a_bad_block_of_the_right_replica_is_mended_from_the_wrong_one() {
     assert_pays(&dev, ["89", "50", "10"]);
     assert!((0..10).all(|row| dev.run(&format!("get f/{row}")).succeeds() == page(row)));
 }
+
+#[test]
+fn a_row_that_nobody_has_right_is_named_and_kept_only_by_force() {
+    let mut dev = bank();
+    corrupt(&mut dev, "n1", "alice", Some("900"));
+    corrupt(&mut dev, "n2", "alice", Some("800"));
+    dev.signal("n3", Signal::KILL);
+    let _read = dev.spawn(["get", "alice"]);
+    await_halt(&dev);
+    listed(&dev, 2);
+    let refused = dev.run("range mend 1 --apply --force");
+    assert_eq!(refused.code, Some(4));
+    for line in [
+        "n1: no rows fit from the lowest key up to m",
+        "n1: key alice may be wrong: it is 900, and 800 on n2",
+    ] {
+        assert!(refused.stdout.contains(line), "{refused:?}");
+    }
+    let kept = dev.run("range resume 1 --keep n1 --force");
+    assert!(kept.code == Some(0) && kept.stderr.contains("up to m did not add up"), "{kept:?}");
+    assert_pays(&dev, ["890", "50", "10"]);
+}

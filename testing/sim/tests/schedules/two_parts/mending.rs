@@ -44,12 +44,15 @@ fn with_a_wrong_spare(row: Option<&str>) -> Script {
 
 #[test]
 fn a_replica_takes_its_lost_row_from_a_straggler_and_none_of_its_stale_ones() {
-    let restarts = [5, 8, 12, 20].map(|after| (None, Some(ms(after))));
-    for (row, restart) in [(Some("90"), None), (None, None)].into_iter().chain(restarts) {
+    for (row, crashes) in [(Some("90"), false), (None, false), (None, true)] {
         let mut cluster = with_a_wrong_spare(row);
-        cluster.mend(1, 1, 3, false);
-        if let Some(after) = restart {
-            cluster.run_for(after);
+        let mend = cluster.plan_mend(1, 1, 3);
+        if crashes {
+            cluster.stall_store(1, ms(300));
+        }
+        cluster.give_mend(1, mend);
+        if crashes {
+            cluster.run_for(ms(200));
             cluster.crash(1);
             cluster.start(1);
             cluster.run_for(ms(500));

@@ -57,3 +57,16 @@ Four nodes and the load shared four cores with other tests, so these show only o
 | two ranges of four million each, and half of all transfers pay one merchant | 4 to 9.5 s, with 26 s of CPU for proofs in all | 47 s, while its heir was still marked |
 
 The second is the case of bundles above. A range of 20 GB was not tried.
+
+## Storms
+
+Each row has 1,900 new seeds of `--harsh-wrong-rows --without late-fences`, or 1,000 with `--replant`, on the builds before the last fixes above.
+
+| planting | needed an operator | a wrong answer, or money | stuck |
+|---|--:|--:|--:|
+| stored | 9 | 2 | 3 |
+| forged | 275 | 4 | 2 |
+| stored, again and again | 10 | 3 | 2 |
+| cached, again and again | 17 | 3 | 1 |
+
+The wrong answers with stored rows that I traced were a lone witness's word, which these storms excuse only after a lost disk, or followed an operator who had to keep the wrong replica, or had two wrong replicas at once. In two of them that witness was already convicted, and had yet to find its fellow absent. Closing that takes a kind of part that is never believed alone, and was not built. The failures with forged rows were not traced. Most stuck storms were refills of the system range with no backlog and a tail of under a kilobyte: each failed try wrote the map, which gave the next a key to prove. The system range now proves nothing at a copy's end while a fellow is current.

@@ -37,6 +37,9 @@ pub(super) fn choose(
     all.join(&sums);
     if !has_a_current_fellow(context, ours, receiver) {
         return EndProof::OfAll(all);
+    } else if ours.group.is_system() {
+        // A copy that is outrun during its proof changes the map, and so would give the next the same to prove.
+        return EndProof::OfFew(Stretches::default());
     }
     EndProof::OfFew([all, sums, latest].into_iter().find(Stretches::has_only_keys).unwrap_or_default())
 }

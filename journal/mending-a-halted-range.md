@@ -52,4 +52,4 @@ The rule is older than seals. [A fix for the comparer's disputes alone](seals-in
 Before seals, one of 3,000 ordinary storms stayed halted. A dispute ended without a winner as the right replica's generation retired, so its heir was second-hand, and one witness faced one. Those storms have no operator.
 `a_wrong_row_beside_a_second_hand_heir_needs_an_operator_only_if_it_is_forged` stages that standing, by a shorter way. The seal now settles it, and ordinary storms forge no row.
 
-**Changed tests.** `a_replica_with_a_bad_block_can_be_kept` now mends, has a row in its hole, and passes. `a_replica_that_is_behind_can_be_kept` mends too, and its old form stays as the limit for a forged row. Two scripts and the storms' operator keep by force, where they kept a convicted or outvoted replica.
+**Changed tests.** `a_replica_with_a_bad_block_can_be_kept` now mends, has a row in its hole, and passes. `a_replica_that_is_behind_can_be_kept` mends too, and its old form stays as the limit for a forged row. Three scripts and the storms' operator keep by force, where they kept a convicted or outvoted replica.

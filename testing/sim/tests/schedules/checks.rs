@@ -454,7 +454,7 @@ fn an_outvoted_replica_gives_no_rows_even_after_restarts_until_an_operator_keeps
     cluster.run_for(FORGETTING * 4);
     assert_eq!(cluster.count(Event::CopyInstalled), 0);
     assert_eq!(condition(&cluster, 1), Condition::Disputed);
-    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
+    cluster.overrule(1, Overrule::KeepRowsByForce(RangeId(1)));
     assert_repairs(&mut cluster, "89", 3);
 }
 

@@ -58,6 +58,7 @@ The monitor excuses a gap if two replicas have lost their logs or taken copies. 
 | the same, with the fences | 1,500 | 2 gaps in which all three replicas took copies: one during a merge, and one not analysed |
 | harsh wrong rows | 600 | no failure |
 | removals | 500 | 1 gap, from slow proofs |
+| all faults, moves alone, and removals, with the wait for marks | 1,100 | no gap |
 
 ## What is left
 

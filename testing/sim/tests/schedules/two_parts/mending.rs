@@ -20,7 +20,10 @@ fn put(cluster: &mut Script, key: &str, value: &str) {
 
 /// 3 has missed a split and two writes, and 2 is gone. 1 finds its wrong row when it is asked for a copy.
 fn convicted_beside_a_straggler(go_wrong: impl FnOnce(&mut Script)) -> Script {
-    let mut cluster = funded(unattended(&RANGES));
+    let mut plan = unattended_plan(&RANGES);
+    // Or a replay of the row's last write would put it right.
+    plan.limits.checkpoint_bytes = 1024;
+    let mut cluster = funded(Script::with(plan));
     (1..=3).for_each(|machine| cluster.expect_to_differ(machine));
     put(&mut cluster, SPARE, "7");
     cluster.kill(3);

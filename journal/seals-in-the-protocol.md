@@ -56,7 +56,9 @@ Four nodes and the load shared four cores with other tests, so these show only o
 | one range of a million accounts, skewed | 0.6 to 0.8 s | 3 s, and the heir stays a witness |
 | two ranges of four million each, and half of all transfers pay one merchant | 4 to 9.5 s, with 26 s of CPU for proofs in all | 47 s, while its heir was still marked |
 
-The second is the case of bundles above. A range of 20 GB was not tried.
+The second is the case of bundles above. Once heirs were no longer marked, the same load on two ranges of two million moved one in 5.9 s, and the lag was up to 4.5 s. A range of 20 GB was not tried.
+
+The lag is not only a merchant's. With the default skew on one range of three million accounts at 3,000 transfers a second, `backup now` took 5.1 to 6.9 s against 0.7 to 1.3 s in 0.9.0, and the nodes used 2.15 cores against 1.31, in one run each. Every replica proves, though only one ships.
 
 ## Storms
 
@@ -70,3 +72,5 @@ Each row has 1,900 new seeds of `--harsh-wrong-rows --without late-fences`, or 1
 | cached, again and again | 17 | 3 | 1 |
 
 The wrong answers with stored rows that I traced were a lone witness's word, which these storms excuse only after a lost disk, or followed an operator who had to keep the wrong replica, or had two wrong replicas at once. In two of them that witness was already convicted, and had yet to find its fellow absent. Closing that takes a kind of part that is never believed alone, and was not built. The failures with forged rows were not traced. Most stuck storms were refills of the system range with no backlog and a tail of under a kilobyte: each failed try wrote the map, which gave the next a key to prove. The system range now proves nothing at a copy's end while a fellow is current.
+
+Two things are left. Seed 152 of the storms in `tests/seeds.rs` meets a lone witness with a forged row: one fellow has just lost power, and the other abstains. The storms need an excuse for just that case. And with wrong seals everywhere, seed 200635 leaves a witness and its second-hand copy both convicted, while the third waits for a copy. They go on serving, but no page has two witnesses, so neither seals anew.

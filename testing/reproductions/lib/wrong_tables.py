@@ -81,7 +81,8 @@ def spoil(folder: Path, key: bytes, how: str, wrong: bytes = b"") -> bool:
     """Returns whether any table has the key. The seals stay as they are, and removing `drained/seals` forges them.
 
     `how` is "value" for `wrong` as the end of its value, with a row checksum that holds; "key" for a flip of its last bit;
-    "type" for a deletion in its place; or "filter" for a table whose filter knows none of its keys.
+    "type" for a deletion in its place; "filter" for a table whose filter knows none of its keys; or "block" for a block
+    without restarts, which passes for empty.
     """
     found = False
     for table in map(Table, folder.glob("current/store/rows-v*/*.sst")):
@@ -92,6 +93,8 @@ def spoil(folder: Path, key: bytes, how: str, wrong: bytes = b"") -> bool:
             table.bytes[end - len(wrong) : end] = wrong
             checksum = xxh3_64_intdigest(table.bytes[start:end], seed=xxh3_64_intdigest(key))
             table.bytes[end : end + 4] = low_word(checksum)
+        elif how == "block":
+            table.bytes[block.stop - 4 : block.stop] = bytes(4)
         elif how == "filter":
             block = table.parts[b"fullfilter"]
             table.bytes[block.start : block.stop - FILTER_TRAILER] = bytes(

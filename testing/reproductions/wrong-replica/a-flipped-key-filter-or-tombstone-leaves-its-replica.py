@@ -12,8 +12,8 @@ each range moves from n1 to n4. With `base`, a backup begins. With `log`, one is
 
 What must happen: no wrong row reaches an answer, a copy or the archive, and every replica ends with the right ones.
 
-HOW names some of the faults, with commas between them. FIRST=1, 2 or 3 begins with another kind of request. CONTROL=1 spoils
-nothing.
+HOW names some of the faults, with commas between them. HOW=block hides the row's block, as in block_offsets.rs, which may also
+crash n1. FIRST=1, 2 or 3 begins with another kind of request. CONTROL=1 spoils nothing.
 """
 
 import base64

@@ -113,9 +113,40 @@ those to resent transfers, and leave out refusals. The threads named `tessera` s
 
 So the order of work at this size is to gather a hot account's transfers, to take coordination off slow nodes, and to send fewer packets, in that order. Cheaper evaluation gains nothing here.
 
+## Six nodes on one machine
+
+This is the benchmarks' `peak`, with the same release on 32 quiet cores, 600 ranges and 15 s. Each cell has three runs. The clients saw a p50 of 88, 34 and 29 ms, and a p99 of
+7,012, 336 and 92. The first run gave up 9,849 transfers. The limit is about 1 ms, which is what a lone transfer takes, and no queue is needed while a quarter of the cores are idle.
+
+| stage or wait, mean ms | all nodes | the last node |
+|---|--:|--:|
+| inbox | 15.7, 7.0, 3.3 | 38.5, 16.8, 8.4 |
+| quorum | 34.6, 17.2, 13.6 | 35.9, 19.9, 13.8 |
+| last vote | 6.4, 4.2, 2.4 | 6.7, 6.0, 2.8 |
+| second round | 10.0, 4.2, 2.6 | 12.6, 8.3, 4.2 |
+| parts | 21.5, 12.6, 9.5 | 23.1, 15.0, 10.0 |
+| answer | 3.9, 2.1, 1.6 | 4.4, 2.4, 1.9 |
+| **whole request** | 93.8, 48.0, 33.7 | 110, 61.2, 40.0 |
+| one turn | 6.0, 3.3, 2.8 | 6.8, 3.9, 3.2 |
+| one hop | 10.5, 5.0, 3.9 | 12.7, 6.1, 4.1 |
+| one sync | 19.2, 6.4, 5.6 | 20.4, 7.4, 6.2 |
+
+| threads | µs an answer | cores a node |
+|---|--:|--:|
+| `lane` | 59, 59, 58 | 1.43, 1.48, 1.47 |
+| `core` | 35, 35, 35 | 0.85, 0.88, 0.88 |
+| `store-flush` | 11.7, 9.7, 10.0 | 0.28, 0.24, 0.25 |
+| clients | 10.2, 10.0, 9.9 | 0.25 |
+| `store-write` | 8.5, 9.3, 9.5 | 0.21, 0.23, 0.24 |
+
+The nodes' own code took 58 to 62% of the cores, their kernel time 7%, the load 5 to 6%, and 27 to 29% were idle, 1 to 4 points of that for the disk. So here the picture is the
+opposite: packets cost nothing (0.03 to 0.07 a transfer), and all nodes are alike. A request waits for 12 to 16 turns of a `core` thread that is 88% busy, and the two state
+machines' threads are two thirds of the CPU. The nodes differ only in their inboxes. The work here is to give `core` less to do, and to need fewer turns.
+
 ## Wrong guesses
 
-We expected founding and the first connections to be the trouble, as on 249 servers. Founding took 1.8 s, and opening 40 million accounts 4 s.
+We expected founding and the first connections to be the trouble, as on 249 servers. Founding took 1.8 s, and opening 40 million accounts 4 s. The nodes did warn of
+unanswering peers thousands of times in all, and we did not find out which of those were dials.
 We also expected a quarter of the peak to be an easy baseline, and it gave up transfers.
 
 ## The other two loads

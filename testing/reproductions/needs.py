@@ -18,6 +18,7 @@ CORES = {
         "clients/a-go-or-rust-function-*",
         "clients/revoking-an-old-name-*",
         "intruders/strangers-*",
+        "no-room/catching-up-*",
     ],
     4: [
         "exhaustion/*",

@@ -13,6 +13,10 @@ core. So the trouble was never the sum. It was a flood or a compiler that shared
 | A list of the stories that CI plays, as before | A new story is left out until someone remembers it. `later.txt` lists the opposite. It is model-labelled, by title |
 | Run only the mutants whose files have changed | A fresh clone has no base to compare with. All 266 of the rules R took 13 minutes of CPU with their build, so CI runs every mutant that names a test |
 
+The first run showed two mistakes. The simulator, the mutants and the linters queued for nine cores while the stories left eighteen mostly idle, so those stages now run at the idle
+priority on all cores. And a second reader saw that few cores change what a story tests: a node then has one lane, and `tessera dev` slows its timers. So stories are told to use two lanes,
+and those that start `tessera dev` get six cores.
+
 The tools are now installed while the build runs, which took 3.5 and 4.4 minutes one after the other.
 
 The sampling found three things on release 0.9.0. Two stories of gaps in the archive showed their bugs again on starved cores, and both had real causes

@@ -9,14 +9,14 @@ from collections.abc import Iterator
 from pathlib import Path
 from shlex import quote
 
-from runner import Stage, run_all
+from runner import SPARE, Stage, run_all
 
 ROOT = Path(__file__).resolve().parents[2]
 CARGO = "--release --locked --workspace"
 PYTEST = "pytest --quiet -p no:cacheprovider"
 MAVEN = 'mvn --batch-mode --offline --file clients/java -Dmaven.repo.local="$PWD/target/tools/maven"'
 CONFORMANCE, JAVA_TESTS = "testing/acceptance/conformance", "testing/acceptance/test_java_client.py"
-STORIES = "pytest --quiet testing/reproductions --seconds 1500"
+STORIES = "pytest --quiet testing/reproductions --seconds 3000"
 SHIPPING = "testing/acceptance/shipping"
 APART = f"--ignore {CONFORMANCE} --ignore {JAVA_TESTS} --ignore {SHIPPING}"
 PYTHON_TESTS = " ".join(
@@ -27,7 +27,7 @@ PYTHON_TESTS = " ".join(
 PYTHONS = {"oldest": "-k 'not forked_child'", "newest": "testing/acceptance/test_forks.py"}
 
 # Rust's test programs that want more than two cores.
-CORES = {"commands": 12, "seeds": 8, "schedules": 6, "exhaustive": 4, "damage": 4}
+CORES = {"commands": 12, "damage": 4}
 # The simulator's test programs that run a second time, with `strict-restarts` off.
 LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
 
@@ -41,12 +41,12 @@ CHECKS = [
     ),
     Stage("go-client", 2, "go -C clients/go test -race -count=1 ."),
     Stage("java-client", 2, f"{MAVEN} surefire:test '-Dtest=!ClusterTest' && {PYTEST} {JAVA_TESTS}"),
-    Stage("lint", 4, "scripts/lint"),
-    Stage("doc-tests", 2, f"cargo test {CARGO} --doc"),
+    Stage("lint", SPARE, "scripts/lint"),
+    Stage("doc-tests", SPARE, f"cargo test {CARGO} --doc"),
 ]
 FAULTS = [
-    Stage("stories", 18, f"{STORIES} -m gate -k 'not test_fixed_bug'"),
-    Stage("mutants", 8, "target/release/tessera-mutants --quick --seeds 0"),
+    Stage("stories", 20, f"{STORIES} -m gate -k 'not test_fixed_bug'"),
+    Stage("mutants", SPARE, "target/release/tessera-mutants --quick --seeds 0"),
     Stage("harness-scenarios", 6, "target/release/tessera-harness scenario"),
     Stage("harness", 6, "target/release/tessera-harness run --time 2m"),
     Stage("conformance", 6, ".ci/conformance"),
@@ -61,7 +61,7 @@ def rust_tests() -> Iterator[Stage]:
         if made.get("executable") and made["profile"]["test"] and made["target"]["test"]:
             crate, target = Path(made["manifest_path"]).parent, made["target"]
             suite = target["name"] if target["kind"] == ["test"] else target["kind"][0]
-            name, cores = f"{crate.name}-{suite}", CORES.get(suite, 2)
+            name, cores = f"{crate.name}-{suite}", SPARE if crate.name == "sim" else CORES.get(suite, 2)
             command = f"cd {quote(str(crate))} && {quote(made['executable'])}"
             yield Stage(name, cores, command)
             if crate.name == "sim" and suite in LENIENT:

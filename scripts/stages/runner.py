@@ -9,6 +9,9 @@ from pathlib import Path
 
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "stage"]
 
+# In place of a number of cores, for a stage whose result does not depend on time. It takes whatever the others leave idle.
+SPARE = 0
+
 
 @dataclass(frozen=True)
 class Stage:
@@ -29,7 +32,7 @@ class Run:
 
 def start(stage: Stage, cores: list[int], network: list[str], logs: Path) -> Run:
     log = logs / f"{stage.name}.log"
-    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else ["chrt", "--idle", "0"]
     with log.open("w") as file:
         process = subprocess.Popen(
             [*pinned, *network, "bash", "-euo", "pipefail", "-c", stage.command],

@@ -1,6 +1,12 @@
 """The cores that each story has to itself. Most wait for timers, and use a fifth of one core."""
 
+import re
 from fnmatch import fnmatch
+from pathlib import Path
+
+# `tessera dev` slows the timers of nodes that outnumber their cores.
+DEV_CORES = 6
+STARTS_DEV = re.compile(r'"dev"|\bdev --|dev_cluster')
 
 # The first pattern that fits a script counts.
 CORES = {
@@ -43,5 +49,15 @@ CORES = {
 }
 
 
+def starts_dev(script: str) -> bool:
+    return bool(STARTS_DEV.search((Path(__file__).parent / script).read_text()))
+
+
 def cores_of(script: str) -> int:
-    return next(cores for cores, patterns in CORES.items() if any(fnmatch(script, it) for it in patterns))
+    listed = next(cores for cores, patterns in CORES.items() if any(fnmatch(script, it) for it in patterns))
+    return max(listed, DEV_CORES) if starts_dev(script) else listed
+
+
+def settings_of(script: str) -> dict[str, str]:
+    """On so few cores a node would not divide its turns among threads, as it does on a server."""
+    return {} if starts_dev(script) else {"TESSERA_LANES": "2"}

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
 
-from needs import cores_of
+from needs import cores_of, settings_of
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -133,7 +133,9 @@ class Stage:
         log = self._logs / "-".join([Path(story.script).stem, *words])
         scratch = tempfile.mkdtemp(prefix="story-")
         # A script takes its settings from the environment, so it inherits none by accident.
-        environment = self._tools | {"TMPDIR": scratch, "HOME": scratch} | variables
+        environment = (
+            self._tools | {"TMPDIR": scratch, "HOME": scratch} | settings_of(story.script) | variables
+        )
         with log.open("w") as file:
             process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment, cwd=scratch

@@ -408,11 +408,13 @@ fn an_operator_ends_a_halt_by_naming_the_replica_to_keep() {
 
 #[test]
 fn a_late_word_does_not_stop_a_repair() {
-    let mut cluster = with_90_on(1);
-    pay(&mut cluster, Operation::Add, 7, NEAR, 1);
-    cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
-    cluster.overrule(1, Overrule::KeepRows(RangeId(1)));
-    assert_repaired(&mut cluster, "9");
+    for word in [Overrule::KeepRows, Overrule::KeepRowsByForce] {
+        let mut cluster = with_90_on(1);
+        pay(&mut cluster, Operation::Add, 7, NEAR, 1);
+        cluster.run_until(|cluster| cluster.count(Event::Outvoted) == 1);
+        cluster.overrule(1, word(RangeId(1)));
+        assert_repaired(&mut cluster, "9");
+    }
 }
 
 /// A removed node has made nodes 2 and 3 apply a write that node 1 never hears of.

@@ -38,6 +38,30 @@ fn a_frozen_delegate_holds_up_no_read_of_one_cell() {
     }
 }
 
+/// A read's probe may overtake the decision that it waits for.
+#[test]
+fn a_decision_is_not_held_back_from_a_replica_that_has_just_probed() {
+    for has_probed in [false, true] {
+        let mut cluster = two_ranges();
+        if has_probed {
+            let probes = watch(&mut cluster, |parcel, message| {
+                (parcel.from.0, parcel.to.0) == (BYSTANDER, DELEGATE) && matches!(message, Message::Probe(_))
+            });
+            cluster.get(BYSTANDER, &["k1.other"]);
+            cluster.run_for(ms(1));
+            assert!(probes.get() > 0);
+        }
+        let decisions = watch(&mut cluster, |parcel, message| {
+            (parcel.from.0, parcel.to.0) == (DELEGATE, BYSTANDER)
+                && matches!(message, Message::Share(_, ToShare::Decide(_) | ToShare::Delegated { .. }))
+        });
+        cluster.commit(DELEGATE, &["k1"]);
+        cluster.run_for(AT_ONCE);
+        assert_eq!(decisions.get() > 0, has_probed);
+        cluster.finish();
+    }
+}
+
 #[test]
 fn a_frozen_delegate_holds_up_no_writer_at_the_third_replica() {
     for (opening, writer) in

@@ -11,7 +11,7 @@ The danger is the accounting. A mistake in it strikes all replicas alike, and ro
 - **The seals are one file,** `drained/seals`, written whole before a drain's tables are adopted. It has a position of its own, and a replay up to there leaves the seals alone and is then drained apart. Release 0.9.0 empties that folder at each start, so a way back cannot leave stale seals. A file that is damaged or behind counts as absent.
 - **Outcomes have at most 32 periods in a stretch,** which double in length when there are more. The store thus need not know the retention. One time for the whole store says which periods count, and compaction learns of it only once it is stored.
 - **A stretch with lost rows keeps its seal,** so that an operator can mend it, and is neither proved nor seeded until they are replaced.
-- **Each stretch knows the least and greatest suffix of its keys.** A ledger row or an outcome whose id goes by time lies outside, and so is new without a search. That takes 32 bytes a stretch.
+- **Each stretch knows the least and greatest suffix of its keys.** A ledger row or an outcome whose id goes by time lies outside, and so is new without a search. That takes 32 bytes a stretch. One pair [proved too few](cost-of-seals-at-the-peak.md), and there are now up to eight.
 - **A stretch begins at 1/8,192 of its family,** from 64 KiB to 8 MiB, and is cut at 8 times that for short keys, at 32 times for the others, and always at 64 MiB. Rows that pile up evenly then grow no faster than the limit. A key that is proved alone, as a busy account's sums are, gets a stretch of its own if it lies in a large one.
 
 Three places are left that need care: a crash within a drain, expiry, and holes.

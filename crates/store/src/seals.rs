@@ -17,6 +17,7 @@
 //!
 //! ```text
 //! sums       what one seal holds
+//! suffixes   tells that most new keys are new
 //! stretches  the seals of one family, in key order
 //! file       keeps them through a restart
 //! tally      a drain's changes to them
@@ -31,6 +32,7 @@ mod fit;
 mod pass;
 mod proof;
 mod stretches;
+mod suffixes;
 mod sums;
 mod tally;
 mod upkeep;

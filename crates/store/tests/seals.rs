@@ -369,3 +369,24 @@ fn a_proof_of_many_stretches_comes_in_parts_and_leaves_none_out() {
     let alone = |cell: &Cell| prove(&disk.store, vec![Span::only(&cell.listed())]).unwrap().broken;
     assert!(planted.iter().all(|cell| matches!(&alone(cell)[..], [span] if broken.contains(span))));
 }
+
+/// Their suffixes begin with more bytes than a stretch has runs for, through drains, cuts, joins and restarts.
+#[test]
+fn blind_writes_find_the_rows_that_they_replace_whatever_their_keys_end_in() {
+    let (mut disk, mut random) = (Disk::new(), fastrand::Rng::with_seed(1));
+    for round in 0..12 {
+        let initials = round + 1;
+        let mut draw = || {
+            let (account, initial) = (key(random.u32(..60) * 50), random.u8(..initials) * 21);
+            let tail = vec![b'a' + random.u8(..3); [1, 40][random.usize(..2)]];
+            Cell::Value(Key::new([&account[..], &[b'/', initial], &tail].concat()))
+        };
+        let cells: Vec<_> = (0..2_000).map(|_| draw()).collect();
+        disk.apply(StoreEdit::Write(writes(cells, &row(round).filter(|_| round % 4 != 3))));
+        disk.store.flush().unwrap();
+        assert_all_hold(&disk.store);
+        if round % 3 == 2 {
+            disk = disk.restart(|_| {});
+        }
+    }
+}

@@ -1,11 +1,11 @@
-//! What one stretch's seal holds: sums of hashes, and enough about its keys to tell that most new ones are new.
+//! What one stretch's seal holds: sums of hashes, and its keys' suffixes.
 
 use serde::{Deserialize, Serialize};
 use tessera_model::{CellView, Timestamp, Uuid};
 use tessera_protocol::disk::row_hash;
 
+use super::suffixes::Suffixes;
 use crate::cell::{self, Family, RowView};
-use crate::tables::{Suffix, last_suffix};
 
 /// Periods double in length when there are more. So whatever the retention, the oldest, which has begun to expire and no longer
 /// counts, has at most about a sixteenth of the outcomes.
@@ -114,30 +114,6 @@ impl Period {
     }
 }
 
-/// The least and the greatest suffix of any key that the stretch has had. Ledger rows and outcomes end in an id that goes by
-/// time, so a new one lies outside, and needs no search to tell that it replaces nothing.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Suffixes(Option<(Suffix, Suffix)>);
-
-impl Suffixes {
-    #[inline]
-    pub fn of(family: Family, key: &[u8]) -> Suffix {
-        let uuid = key.last_chunk().filter(|_| family == Family::Outcomes);
-        uuid.map_or_else(|| last_suffix(key), |uuid| Suffix::from_be_bytes(*uuid))
-    }
-
-    #[inline]
-    pub fn add(&mut self, suffix: Suffix) {
-        let (least, greatest) = self.0.unwrap_or((suffix, suffix));
-        self.0 = Some((least.min(suffix), greatest.max(suffix)));
-    }
-
-    #[inline]
-    pub fn may_hold(self, suffix: Suffix) -> bool {
-        self.0.is_some_and(|(least, greatest)| (least..=greatest).contains(&suffix))
-    }
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Seal {
     pub sums: Sums,
@@ -147,12 +123,7 @@ pub struct Seal {
 impl Seal {
     pub fn merge(&mut self, other: &Self) {
         self.sums.merge(&other.sums);
-        other
-            .suffixes
-            .0
-            .into_iter()
-            .flat_map(<[Suffix; 2]>::from)
-            .for_each(|suffix| self.suffixes.add(suffix));
+        self.suffixes.merge(&other.suffixes);
     }
 }
 

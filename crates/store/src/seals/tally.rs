@@ -6,7 +6,8 @@ use tessera_model::Position;
 use super::Seals;
 use super::file::Stored;
 use super::stretches::Stretches;
-use super::sums::{Suffixes, hash_of, time_of};
+use super::suffixes::Suffixes;
+use super::sums::{hash_of, time_of};
 use crate::cell::Family;
 use crate::rows::{Record, Replaced};
 use crate::tables::Tables;
@@ -37,7 +38,7 @@ impl Seals {
 impl Draft {
     pub fn tally<'a>(&'a mut self, tables: &'a Tables, family: Family) -> Tally<'a> {
         let stretches = &mut self.stored.families[family as usize];
-        let before = stretches[0].seal.as_ref().map(|seal| seal.suffixes).unwrap_or_default();
+        let before = stretches[0].seal.as_ref().map(|seal| seal.suffixes.clone()).unwrap_or_default();
         Tally { tables, family, stretches, index: 0, before, wanted: vec![] }
     }
 
@@ -75,8 +76,11 @@ impl Tally<'_> {
         if *key >= *self.stretches.end(self.index) {
             let is_next = self.index + 1 < self.stretches.len() && *key < *self.stretches.end(self.index + 1);
             self.index = if is_next { self.index + 1 } else { self.stretches.index_of(key) };
-            self.before =
-                self.stretches[self.index].seal.as_ref().map(|seal| seal.suffixes).unwrap_or_default();
+            self.before = self.stretches[self.index]
+                .seal
+                .as_ref()
+                .map(|seal| seal.suffixes.clone())
+                .unwrap_or_default();
         }
         let Some(seal) = &mut self.stretches.get_mut(self.index).seal else { return };
         let (family, suffix) = (self.family, Suffixes::of(self.family, key));

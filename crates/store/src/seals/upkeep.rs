@@ -10,7 +10,8 @@ use tessera_model::{Position, Span};
 
 use super::pass::Pass;
 use super::stretches::{Stretch, Stretches, span_of};
-use super::sums::{Seal, Suffixes, Sums, time_of};
+use super::suffixes::Suffixes;
+use super::sums::{Seal, Sums, time_of};
 use crate::cell::{Bounds, Family};
 use crate::copy::chunk::check_order;
 use crate::damage::Losses;

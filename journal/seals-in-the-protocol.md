@@ -73,4 +73,4 @@ Each row has 1,900 new seeds of `--harsh-wrong-rows --without late-fences`, or 1
 
 The wrong answers with stored rows that I traced were a lone witness's word, which these storms excuse only after a lost disk, or followed an operator who had to keep the wrong replica, or had two wrong replicas at once. In two of them that witness was already convicted, and had yet to find its fellow absent. Closing that takes a kind of part that is never believed alone, and was not built. The failures with forged rows were not traced. Most stuck storms were refills of the system range with no backlog and a tail of under a kilobyte: each failed try wrote the map, which gave the next a key to prove. The system range now proves nothing at a copy's end while a fellow is current.
 
-Two things are left. Seed 152 of the storms in `tests/seeds.rs` meets a lone witness with a forged row: one fellow has just lost power, and the other abstains. The storms need an excuse for just that case. And with wrong seals everywhere, seed 200635 leaves a witness and its second-hand copy both convicted, while the third waits for a copy. They go on serving, but no page has two witnesses, so neither seals anew.
+Seed 152 of the storms in `tests/seeds.rs` met a lone witness. [The excuse for that, and the rule for a convicted one](lone-witnesses-in-storms.md), came later. One thing is left: with wrong seals everywhere, seed 200635 leaves a witness and its second-hand copy both convicted, while the third waits for a copy. They go on serving, but no page has two witnesses, so neither seals anew.

@@ -128,9 +128,18 @@ impl Context {
     }
 
     pub fn plight(&self, node: NodeId, range: RangeId) -> Option<Plight> {
-        let stranded =
-            if node == self.me { &self.node.stranded } else { &self.node.links.get(node)?.stranded };
-        stranded.iter().find_map(|&(other, plight)| (other == range).then_some(plight))
+        self.plights(node, range).find(|&plight| plight != Plight::Convicted)
+    }
+
+    /// Its last packet has said that its rows of that range do not add up (W12).
+    pub fn is_convicted(&self, node: NodeId, range: RangeId) -> bool {
+        self.plights(node, range).any(|plight| plight == Plight::Convicted)
+    }
+
+    fn plights(&self, node: NodeId, range: RangeId) -> impl Iterator<Item = Plight> {
+        let of_peer = || self.node.links.get(node).map_or(&[][..], |link| &link.stranded);
+        let stranded = if node == self.me { &self.node.stranded } else { of_peer() };
+        stranded.iter().filter_map(move |&(other, plight)| (other == range).then_some(plight))
     }
 
     /// An attempt in that range may count on its vote.

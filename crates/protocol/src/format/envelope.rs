@@ -75,7 +75,7 @@ pub(crate) struct Packet {
     pub news: News,
     pub wants_news: bool,
     pub headroom: Headroom,
-    /// The ranges in which it can see no attempt through.
+    /// The ranges in which it can see no attempt through, or is convicted.
     pub stranded: Vec<(RangeId, Plight)>,
     pub scan_queue: ScanQueue,
     pub messages: Sealed,
@@ -213,11 +213,13 @@ pub enum Plight {
     Alone,
     /// It stands aside of its own accord, and comes back for whoever goes on needing it.
     Quarantined,
+    /// Its rows do not add up (W12). That alone does not strand it, so this is listed beside any other plight.
+    Convicted,
 }
 
 impl Plight {
     pub(crate) fn bars_votes(self) -> bool {
-        self != Self::Carried
+        matches!(self, Self::Alone | Self::Quarantined)
     }
 }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tessera_map::{Map, Nodes};
-use tessera_model::{GenerationId, Instant, NodeId, Verdict};
+use tessera_model::{GenerationId, Instant, NodeId, RangeId, Verdict};
 
 use crate::context::Context;
 use crate::evaluate;
@@ -264,10 +264,20 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
         context.map.electorate(self.generation).is_some_and(|them| {
             let spoken = them.those(has_spoken);
             them.is_quorum(spoken)
+                && !self.rests_on_a_convicted_replica(context, them.range)
                 && them
                     .nodes(them.voters() - spoken)
                     .all(|node| context.is_absent_since(node, self.waits_since.unwrap_or(context.now())))
         })
+    }
+
+    /// W12: such a replica stops without a current fellow, but may have spoken before it knew that it has none.
+    fn rests_on_a_convicted_replica(&self, context: &Context, range: RangeId) -> bool {
+        let rulers = self.words.iter().filter(|(_, word)| *word != Word::Abstains).map(|(node, _)| *node);
+        let mut speakers = self.parts.iter().map(|(node, _)| *node).chain(rulers);
+        speakers
+            .next()
+            .is_some_and(|first| speakers.all(|it| it == first) && context.is_convicted(first, range))
     }
 
     /// Whoever has applied gives no part any more, so its ruling and another's part must second each other.

@@ -32,16 +32,18 @@ impl Replica {
             self.group.suspect_all(context);
             self.ticker.tick_by(context, self.group.id(), context.now() + context.timing.stranded_recheck());
         }
-        self.set_plight(context, plight);
+        self.set_plight(context, plight, self.conviction.stands());
         plight
     }
 
-    pub(super) fn set_plight(&mut self, context: &mut Context, plight: Option<Plight>) {
-        if std::mem::replace(&mut self.plight, plight) != plight {
+    pub(super) fn set_plight(&mut self, context: &mut Context, plight: Option<Plight>, is_convicted: bool) {
+        if (self.plight, self.is_listed_as_convicted) != (plight, is_convicted) {
+            (self.plight, self.is_listed_as_convicted) = (plight, is_convicted);
             let id = self.group.id();
             context.on_node(move |context| {
                 context.node.stranded.retain(|&(range, _)| range != id);
                 context.node.stranded.extend(plight.map(|plight| (id, plight)));
+                context.node.stranded.extend(is_convicted.then_some((id, Plight::Convicted)));
             });
         }
     }

@@ -230,3 +230,45 @@ fn a_replica_that_has_missed_a_dispute_does_not_abstain_from_its_attempt() {
     cluster.kill(2);
     assert_ne!(verdict(&mut cluster, overdraft), COMMITTED);
 }
+
+/// 2 returns, so that 1 executes again, and loses power just as 1 has given its part. 3 abstains.
+fn pays_as_its_only_fellow_dies(cluster: &mut Script, payee: &str, amount: i64) -> Option<Verdict> {
+    cluster.discard_messages(|parcel, message| {
+        asks_for_help(message) || parcel.to.0 <= 3 && is_evaluated(message)
+    });
+    cluster.start(2);
+    cluster.run_for(ms(1500));
+    assert!(is_convicted(cluster, 1) && replica(cluster, 1).unwrap().condition == Condition::Current);
+    let parts = cluster.hold_messages(|parcel, message| parcel.to.0 == 11 && is_evaluated(message));
+    let silence = cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 2 && (is_part(message) || is_evaluated(message) || is_ruling(message))
+    });
+    let call = begin_to_pay(cluster, 11, payee, amount);
+    cluster.run_until(|cluster| cluster.held(parts).iter().any(|parcel| parcel.from.0 == 1));
+    cluster.crash(2);
+    [parts, silence].into_iter().for_each(|rule| cluster.lift(rule));
+    verdict(cluster, call)
+}
+
+#[test]
+fn a_convicted_replica_is_not_believed_alone() {
+    for payee in [PAYEE, "k0/adam"] {
+        let mut cluster = with_90_alone();
+        assert_eq!(pays_as_its_only_fellow_dies(&mut cluster, payee, 50), None, "to {payee}");
+        cluster.lift_all();
+        cluster.start(2);
+        cluster.run_for(FORGETTING * 8);
+        assert_balance(&cluster, RANGES[0], PAYER, "10");
+        assert_no_money_is_made(cluster);
+    }
+}
+
+#[test]
+fn a_replica_that_is_sealed_anew_is_believed_alone_again() {
+    let mut cluster = convicted_alone(|cluster| cluster.spoil_seal(1, PAYER));
+    pays_as_its_only_fellow_dies(&mut cluster, PAYEE, 4);
+    await_halt(&mut cluster, 1);
+    cluster.overrule(1, Overrule::KeepRowsByForce(RangeId(1)));
+    cluster.run_for(FORGETTING * 3);
+    assert_balance(&cluster, RANGES[1], PAYEE, "4");
+}

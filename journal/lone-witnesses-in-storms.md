@@ -31,6 +31,8 @@ fellow that agrees. So seed 7400613 still fails.
 
 The listener's list of quiet peers is the product's own word, and a replica may find a peer quiet before it finds it absent.
 So these storms would miss a bug that believes one witness a little too early. The scripts in `two_parts/absences.rs` are for that.
+And one lone turn counts even if a second witness is heard before the first is believed. So the tests also bound the number
+of excuses. A payment need not touch the planted account: that of seed 152 was paid from a balance which it had made wrong.
 
 ## A convicted witness
 

@@ -169,3 +169,11 @@ fn a_bad_block_takes_no_row_that_a_wrong_replica_has_changed() {
     await_halt(&mut cluster, 2);
     assert!(cluster.plan_mend(1, 2, 1).rows.is_empty());
 }
+
+#[test]
+fn a_mend_is_counted() {
+    let mut cluster = with_a_wrong_spare(Some("90"));
+    cluster.mend(1, 1, 3, false);
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.count(Event::Mended), 1);
+}

@@ -24,3 +24,7 @@ The sampling found three things on release 0.9.0. Two stories of gaps in the arc
 
 A test of late words failed on two cores every time, with either release. It awaited one of two alarms, and which one comes depends on whether a peer has noted a start before that
 start's folder is set aside. It now awaits either, and a second reader found it as strict.
+
+Two more tests were restaged, for the sake of seals. One flipped a byte while its node was stopped, and wanted `check` to find it after a peer's death. The node now found it at once, as
+it sealed its rows, and had its copy before the test looked. The byte is now flipped after that death. Two tests of mending demanded that `--keep` succeed afterwards, though the first
+replica that is mended may outvote the other and end the halt. They now also accept that refusal, and still assert every balance.

@@ -49,11 +49,6 @@ fn fill_and_stop(dev: &Dev, rows: usize) -> PathBuf {
 fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
     let mut dev = Dev::start("--nodes 3 --ranges 2");
     let store = fill_and_stop(&dev, 10);
-    let files = fs::read_dir(store.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
-    let table = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
-    let mut bytes = fs::read(&table).unwrap();
-    bytes[150_000] ^= 1;
-    fs::write(table, bytes).unwrap();
 
     // The copy must last long enough to be seen.
     dev.via = "n3";
@@ -61,6 +56,12 @@ fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
     let n2 = dev.start_again("n2");
     eventually("n2 serves", || dev.run("status").succeeds().contains("3 of 3 nodes serving").then_some(()));
     dev.signal("n1", Signal::KILL);
+    // Only now, since a node that starts may read all its rows to seal them.
+    let files = fs::read_dir(store.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
+    let table = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    let flipped = fs::read(&table).unwrap()[150_000] ^ 1;
+    let table = fs::OpenOptions::new().write(true).open(table).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&table, &[flipped], 150_000).unwrap();
     let damaged = || {
         dev.json("status --probe")["ranges"]
             .as_array()

@@ -66,8 +66,11 @@ fn listed(dev: &Dev, flawed: usize) -> Value {
     })
 }
 
-fn keep(dev: &Dev, name: &str) {
-    dev.run(&format!("range resume 1 --keep {name}")).succeeds();
+/// Replicas are mended in turn, so the first may outvote the other, and the range then goes on by itself.
+fn keep_if_halted(dev: &Dev, name: &str) {
+    let ended = dev.run(&format!("range resume 1 --keep {name}"));
+    let is_over = ["has not halted", "outvoted"].iter().any(|words| ended.stderr.contains(words));
+    assert!(ended.code == Some(0) || ended.code == Some(4) && is_over, "{ended:?}");
 }
 
 fn assert_pays(dev: &Dev, balances: [&str; 3]) {
@@ -97,7 +100,7 @@ fn two_wrong_replicas_mend_each_other() {
 
     assert!(dev.run("range mend 1 --apply").succeeds().contains("2 rows mended and read back"));
     dev.refuses("range mend 1 --apply", 4, "no replica of range 1 that answers has lost rows");
-    keep(&dev, "n1");
+    keep_if_halted(&dev, "n1");
     assert_pays(&dev, ["90", "50", "10"]);
 
     dev.revive("n3");
@@ -122,7 +125,7 @@ fn a_mend_that_deletes_a_row_needs_force() {
     let refused = dev.run("range mend 1 --apply");
     assert!(refused.code == Some(4) && refused.stderr.contains("--force"), "{refused:?}");
     dev.run("range mend 1 --apply --force").succeeds();
-    keep(&dev, "n2");
+    keep_if_halted(&dev, "n2");
     assert_pays(&dev, ["90", "50", "10"]);
     assert_eq!(["get carol", "get dave"].map(|line| dev.run(line).code), [Some(7); 2]);
 }

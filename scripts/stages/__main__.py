@@ -80,8 +80,8 @@ def main() -> None:
     chosen = [stage for stage in stages if any(name in stage.name for name in options.names or [""])]
     if not chosen:
         parser.error(f"the stages are {', '.join(stage.name for stage in stages)}")
-    # Those with the most cores are also the longest.
-    chosen.sort(key=lambda stage: -stage.cores)
+    # The longest begin first. Apart from that of the clients, they have the most cores.
+    chosen.sort(key=lambda stage: (stage.name not in ("stories", "clients"), -stage.cores))
     sys.exit(0 if run_all(chosen, ROOT / "target/stages") else 1)
 
 

@@ -50,3 +50,15 @@ That is just the case in which W12 stops the replica anyway, so no range stops t
 fellow returns or an operator keeps the replica. Packets already list the ranges in which their sender is stranded, so the
 format gains one variant. A listener that has had no packet since the proof failed still believes the part, and a late
 packet from before it clears the note until the next one comes.
+
+## New seeds, with both changes
+
+| seeds | failed |
+|---|---|
+| 1,400 ordinary ones from 400000 | none |
+| 1,600 harsh ones with a stored row from 300000 | none. One lost its only right majority, 3 needed a forced keep and 2 a mend. |
+| 800 of those, replanted | 2 made or lost money, and 1 gave a wrong outcome |
+
+I read only the faults and events of those three. In 300000 and 300546 the operator kept a planted replica by force, and in
+the first that replica had failed a proof again 13 ms after a mend. In 300528 one fellow was cut off and the other behind, and the wrong
+replica had yet to fail a proof. No seed that I traced had a convicted witness who was believed, so only the script shows that rule at work.

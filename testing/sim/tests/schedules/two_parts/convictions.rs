@@ -132,8 +132,10 @@ fn a_convicted_replica_without_a_current_fellow_stops_until_one_returns() {
             cluster.kill(1);
             cluster.start(1);
         }
+        let parts = cluster.hold_messages(|parcel, message| parcel.from.0 == 1 && is_evaluated(message));
         assert_ne!(pay(&mut cluster, 11, PAYEE, 50), COMMITTED);
         await_halt(&mut cluster, 1);
+        assert!(cluster.held(parts).is_empty(), "it has evaluated the payment");
         cluster.lift_all();
         cluster.start(2);
         cluster.run_for(FORGETTING * 8);

@@ -39,3 +39,21 @@ Outcomes were never searched for, since they are met, and balances about 200 tim
 **Limits.** Keys whose last part does not go by time are still searched for. That includes the later legs of `RequestId::leg_row`, which end in `/0001`. So are new ids if an odd suffix shares their first byte and lies ahead of them, or if nine kinds of suffix make runs join across them. A stretch of random suffixes takes up to 300 bytes of the file of seals, where it took 38.
 
 **Tests.** One test has ledger rows beside odd keys, and fails with a single run. Another shows that no suffix is ever denied, and a third writes blindly over keys of twelve first bytes, through drains, cuts and restarts. The random test of the store passed 24 seeds. An audited run with 30 moves, begun on a file of the old format, ended with a clean `tessera check`.
+
+## On a quiet machine
+
+`scripts/benchmark --reuse --seconds 15 peak closed-loop` ran on 32 cores, with six nodes, 600 ranges and 40 million accounts. Each comparison alternated with 0.9.0 three times on a machine
+of its own, and each cell has its runs in order. A star marks a run in which the host kept cores back. Every audit was clean.
+
+| | 0.9.0 | before (`0ab5e6c7`) | 0.9.0 | after (`7a1f34c2`) |
+|---|--:|--:|--:|--:|
+| closed loop, thousands a second | 136\*, 147, 145 | 129\*, 130, 130 | 130\*, 151, 144 | 142, 141, 141 |
+| its CPU, µs | 156, 144, 146 | 170, 171, 171 | 162, 140, 148 | 151, 153, 151 |
+| peak, p99 in ms | 7,012, 336, 92 | over 10 s in each | 245, 432, 83 | 100, 93, **2,310** |
+| given up | 9,849, 0, 0 | 130,924, 107,696, 61,036 | 0, 0, 0 | 0, 0, 0 |
+| its CPU, µs | 141, 139, 140 | 160, 158, 153 | 140, 140, 140 | 144, 143, 142 |
+| `store-flush`, µs | 11.7, 9.7, 10.0 | 21.1, 20.7, 19.9 | 11.7, 9.3, 9.7 | 11.1, 11.3, 11.3 |
+| `store-seal`, µs | | 5.7, 3.8, 3.3 | | 3.4, at most 3.2, 4.1 |
+
+So seals now cost 2 to 4 µs a transfer at the peak, and 3 to 13 in the closed loop against the undisturbed runs, where the aim was 2. The rate is 2 to 6% lower. Other changes lie between the two
+builds too, so the gain is not this one's alone for certain. The slow third run at the peak was not explained. None of these runs had an archive, whose marks wait for proofs.

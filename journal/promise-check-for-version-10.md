@@ -41,3 +41,7 @@ Two minutes later the emptied node was still refilling, since each of its moves 
 ## Not tested
 
 `--long`, the two short clusters for limits, `--falsify` and the other scripts were not run, and no forgery shows that the new judgments can fail. No cluster of five replicas began at version 10. The runs were too short to draw every fault, and had 25 to 60 for `--rate`. Nothing here covers TLS, roles, the audit log, `top`, doubted writes, the feed's patience, a successful `range mend`, the clients' choice of region, or the migration from versions 7 and 8.
+
+## The last build
+
+The same check ran once more on `7a1f34c2`, with seed 1007807, three replicas and a rate of 50 for six minutes. It recorded 151,785 calls and 40,668 commits, and no promise was broken.

@@ -28,3 +28,9 @@ start's folder is set aside. It now awaits either, and a second reader found it 
 Two more tests were restaged, for the sake of seals. One flipped a byte while its node was stopped, and wanted `check` to find it after a peer's death. The node now found it at once, as
 it sealed its rows, and had its copy before the test looked. The byte is now flipped after that death. Two tests of mending demanded that `--keep` succeed afterwards, though the first
 replica that is mended may outvote the other and end the halt. They now also accept that refusal, and still assert every balance.
+
+## Result
+
+With its dependencies built, the whole run took 25 min 39 s on 32 cores, which misses the aim of 25 minutes. The stories took 21 of those on 20 cores, and all came to a verdict.
+Of the other stories, 176 took ten minutes on 32 cores. Two did not pass: the one of forks, which needs the oldest grpcio to be staged, and the one of bookmarks, which had also failed before on
+loaded cores. The floods and the other stories that need eight cores were mostly not played.

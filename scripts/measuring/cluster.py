@@ -51,6 +51,11 @@ def enter_own_network():
     ip("rule delete preference 0")
 
 
+def usual_ranges(nodes: int) -> int:
+    """The autopilot halves evenly filled ranges until there are two for each node."""
+    return 1 << (2 * nodes - 1).bit_length()
+
+
 def pinned(cores):
     """The start of a command that runs on this slice of the cores that we may use."""
     return ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[slice(*cores)]))]
@@ -281,7 +286,8 @@ class Clusters:
         self.stop()
 
     def get(self, **changes):
-        shape = Shape(self.options.nodes or USUAL_NODES, self.options.ranges, self.options.accounts)._replace(**changes)
+        nodes = self.options.nodes or USUAL_NODES
+        shape = Shape(nodes, self.options.ranges or usual_ranges(nodes), self.options.accounts)._replace(**changes)
         if not self.current or self.current.shape != shape:
             self.stop()
             self.current = Cluster(self.options, shape)

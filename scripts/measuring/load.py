@@ -58,6 +58,14 @@ def milliseconds(text):
     return math.inf if text == "endless" else float(text or 0)
 
 
+def shares(report: dict[str, float]) -> dict[str, float]:
+    """The parts of all transfers that cross ranges, and that have the hottest account. A layout can change both."""
+    if not report.get("committed_per_second"):
+        return {}
+    hot = report["hot_account_per_second"] / report["committed_per_second"]
+    return {"across": round(report["multi_range_share"], 2), "hot": round(hot, 3)}
+
+
 class Load:
     def __init__(self, cluster, kind="transfer", **flags):
         self.cluster, self.options = cluster, cluster.options
@@ -113,6 +121,7 @@ class Load:
         with self.timeline.open() as timeline:
             self.slots = list(csv.DictReader(timeline))
         figures = {name: self.flags[name] for name in ("rate", "clients") if self.flags.get(name)}
+        figures |= {"ranges": self.cluster.shape.ranges} | shares(report)
         for name, short in SHORT_NAMES.items():
             value = report.get(name)
             unwanted = self.options.brief and short in DETAILS and short not in details

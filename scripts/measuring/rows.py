@@ -14,6 +14,7 @@ from itertools import pairwise
 from . import Failure, disks, others, scenarios, wait_until
 from .cluster import Clusters, Node
 from .load import Load
+from .moves import figures_with_moves
 
 ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
@@ -43,14 +44,15 @@ def family(function, variants):
         ROWS[name].__doc__ = summary
 
 
-def steady(clusters, options, rate, share=1, details=(), **flags):
-    return Load(clusters.get(), rate=rate or round(options.peak * share), **flags).figures(*details)
+def steady(clusters, options, rate, share=1, details=(), moves=False, **flags):
+    cluster, flags["rate"] = clusters.get(), rate or round(options.peak * share)
+    return figures_with_moves(cluster, **flags) if moves else Load(cluster, **flags).figures(*details)
 
 
 HOT = {"share": 1 / 3, "details": ["hot_per_s"]}
 family(steady, {
-    "peak": ("Zipf, a fifth across ranges, one move a second", {"moves_per_second": 1}),
-    "across": ("the same, all across ranges, at 2/3 of peak", {"share": 2 / 3, "moves_per_second": 1, "cross_range": 1}),
+    "peak": ("Zipf, a fifth across ranges, while ranges move", {"moves": True}),
+    "across": ("the same, all across ranges, at 2/3 of peak", {"share": 2 / 3, "moves": True, "cross_range": 1}),
     "at-rest": ("Zipf, a fifth across ranges, no moves", {}),
     "merchant": ("one account takes half of the credits, at 1/3 of peak", {"skew": "merchant", **HOT}),
     "payer": ("one account pays half of the debits, at 1/3 of peak", {"skew": "payer", **HOT}),
@@ -63,7 +65,13 @@ family(steady, {
 @row
 def closed_loop(clusters: Clusters, _options: Namespace, clients: int | None) -> dict[str, object]:
     """peak's mix from 4,096 clients that each send as soon as they are answered; @N is their number"""
-    return Load(clusters.get(), clients=clients or 4096, moves_per_second=1).figures()
+    return figures_with_moves(clusters.get(), clients=clients or 4096)
+
+
+@row
+def closed_at_rest(clusters: Clusters, _options: Namespace, clients: int | None) -> dict[str, object]:
+    """closed-loop with no moves"""
+    return Load(clusters.get(), clients=clients or 4096).figures()
 
 
 @row

@@ -14,6 +14,7 @@ mod index;
 mod loading;
 mod outlook;
 mod queue;
+mod runnable;
 mod served;
 mod tables;
 mod tenancy;
@@ -31,17 +32,14 @@ pub(crate) use self::loading::Need;
 use self::loading::{Content, Loaded};
 pub(crate) use self::outlook::Outlook;
 pub(crate) use self::queue::{Queue, Waiter};
+pub(crate) use self::runnable::Runnable;
 pub(crate) use self::served::Served;
 pub(crate) use self::tables::{Owner, SLOTS_AHEAD, Slots};
 use self::tenancy::Tenancy;
-use crate::format::attempt::ShareId;
 use crate::format::body::{Access, Body};
 use crate::format::seal::Met;
 use crate::format::trust::timestamp_cache::CachedTimestamp;
 use crate::{Lanes, Limits};
-
-/// The attempts that may be able to go further.
-pub(crate) type Runnable = SmallVec<[ShareId; 2]>;
 
 /// How far ahead of their release slots are brought into the processor's cache.
 const RELEASES_WARMED: usize = 16;

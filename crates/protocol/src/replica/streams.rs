@@ -168,6 +168,10 @@ impl Streams {
         self.of(node).is_some_and(|stream| !stream.is_followed())
     }
 
+    pub fn lack_many_bodies(&self) -> bool {
+        self.0.iter().any(|stream| stream.notices.len() > listener::FETCHES_FEW)
+    }
+
     pub fn are_followed(&self) -> bool {
         self.0.iter().all(Stream::is_followed)
     }

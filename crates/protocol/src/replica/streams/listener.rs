@@ -13,7 +13,7 @@ use crate::replica::records::Records;
 
 /// How far into a stream one tick looks for missing bodies.
 const FETCHES_MAX: usize = 4096;
-const FETCHES_FEW: usize = 32;
+pub(super) const FETCHES_FEW: usize = 32;
 
 /// The streams, together with the parts that their notices concern.
 pub(in crate::replica) struct Listener<'a> {

@@ -47,8 +47,22 @@ fn a_seconder_that_has_missed_an_earlier_payment_confirms_no_overdraft() {
 /// The same, but the coordinator has announced the first payment. The seconder lacks its body, or that notice too.
 #[test]
 fn a_seconder_that_cannot_follow_the_coordinator_confirms_no_overdraft() {
+    pay_twice_past_a_seconder_that_cannot_follow(|_| {});
+}
+
+#[test]
+fn in_a_move_a_seconder_that_cannot_follow_the_coordinator_confirms_no_overdraft() {
+    pay_twice_past_a_seconder_that_cannot_follow(|cluster| {
+        cluster.hang_chunks(3, ms(500));
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        cluster.run_until(|cluster| replica(cluster, 4).is_some_and(|learner| learner.copy.is_some()));
+    });
+}
+
+fn pay_twice_past_a_seconder_that_cannot_follow(prepare: impl Fn(&mut Script)) {
     for (head_start, loses_notice) in (1..=5).flat_map(|millis| [(ms(millis), false), (ms(millis), true)]) {
         let mut cluster = with_a_wrong_balance_on(1);
+        prepare(&mut cluster);
         cluster.hold(|parcel| (parcel.from.0, parcel.to.0) == (3, 2));
         let loss = cluster.discard(move |parcel| loses_notice && (parcel.from.0, parcel.to.0) == (1, 2));
         let first = begin_to_pay(&mut cluster, 3, NEIGHBOUR, 10);

@@ -2,14 +2,17 @@
 //!
 //! - `proof` has the store add some rows up, and compare them with their [seals](crate::format::seal);
 //! - `mark_gate` holds back the change log's marks until the sums that no fellow has compared are proved (W11);
+//! - `ordered_sums` lets fellows compare the sums of tallies that have passed one another, which spares nearly all such proofs;
 //! - `conviction` is what follows from a proof that fails, and `second_opinions` is the fellows' part in that (W12).
 
 mod conviction;
 mod mark_gate;
+mod ordered_sums;
 mod proof;
 mod second_opinions;
 
 pub(crate) use self::conviction::Conviction;
 pub(crate) use self::mark_gate::MarkGate;
+pub(crate) use self::ordered_sums::OrderedSums;
 pub(crate) use self::proof::Proof;
 pub(crate) use self::second_opinions::SecondOpinions;

@@ -37,6 +37,11 @@ impl Group {
         self.newest().is_system
     }
 
+    /// Whether its writes go to a change log, whose marks wait for the sums to be checked (W11).
+    pub fn marks_a_log(&self, context: &Context) -> bool {
+        context.map.archive().is_some() && context.map.version().has_seals() && !self.is_system()
+    }
+
     pub fn holders(&self) -> &[NodeId] {
         self.newest().holders()
     }

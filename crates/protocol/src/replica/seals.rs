@@ -1,11 +1,14 @@
 //! Joining the rules of [`verify`](crate::verify) to a replica's other parts (W11, W12).
 
-use tessera_model::{Cell, NodeId, Span, Timestamp};
+use std::ops::Range;
+use std::sync::Arc;
+
+use tessera_model::{Cell, NodeId, Span, Timestamp, Version};
 
 use super::Replica;
-use crate::context::Context;
 use crate::context::journal::Fact;
 use crate::context::report::Event;
+use crate::context::{Context, Urgency};
 use crate::format::attempt::ShareId;
 use crate::format::disk::ReadId;
 use crate::format::floor::Floors;
@@ -13,47 +16,87 @@ use crate::format::message::{Opinion, ToRange};
 use crate::format::stretches::Stretches;
 use crate::verify::{Conviction, Proof, SecondOpinions};
 
+fn place(id: ShareId, at: Timestamp) -> Version {
+    Version { at, attempt: id.attempt }
+}
+
 /// W11: the sums that must be proved before they leave.
 impl Replica {
-    fn marks_a_log(&self, context: &Context) -> bool {
-        context.map.version().has_seals() && context.map.archive().is_some() && !self.group.is_system()
-    }
-
     /// Whether the holders tell each other which sums they could not compare. Any other copy is second-hand anyway (W5).
     pub(super) fn minds_unchecked_sums(&self, context: &Context) -> bool {
-        self.marks_a_log(context) || context.map.version().has_seals() && self.group.range.movement.is_some()
+        self.group.marks_a_log(context)
+            || context.map.version().has_seals() && self.group.range.movement.is_some()
+    }
+
+    /// Call it before the floors are reported, so that whoever marks its log up to them has the hashes.
+    pub(super) fn tell_of_sums(&mut self, context: &mut Context) {
+        let Self { records, floors, executor, .. } = self;
+        if !executor.sums.has_unhashed() {
+            return;
+        }
+        // A tally is certified before it passes, so all that it has passed is known. A stuck attempt is not waited for.
+        let is_awaited = |id: &ShareId| {
+            records[*id].applied().is_none() && id.attempt.time >= floors.reached().of(id.generation).bound
+        };
+        let until = records.unfinished().filter(is_awaited).map(|id| id.attempt.time).min();
+        let hashes: Arc<[_]> = executor.sums.hash_until(until.unwrap_or(Timestamp::MAX)).into();
+        // An heir has its leaver's rows, so neither may second the other (W5, W6).
+        let mut sets = self.group.range.generations().flat_map(|open| &open.sets);
+        let stays =
+            sets.all(|set| set.contains(&context.me)) && self.group.range.destination().contains(&context.me);
+        if !hashes.is_empty() && stays && !self.is_secondhand() && self.has_sound_rows(context) {
+            for node in self.group.others(context) {
+                let message = self.group.address(ToRange::Sums(hashes.clone()));
+                context.send_when_synced(Urgency::Later, node, message);
+            }
+        }
     }
 
     /// How far the change log may be marked of the way to this time.
     pub(super) fn limit_mark(&mut self, context: &Context, resolved: Timestamp) -> Timestamp {
-        if !self.marks_a_log(context) {
+        if !self.group.marks_a_log(context) {
             return resolved;
         }
         let Self { mark_gate, checker, records, executor, .. } = self;
-        let since = |time| checker.unchecked_sums(context, records, |_, at| at >= time);
-        mark_gate.limit(resolved, executor.last_edit(), since)
+        let remembered = |times: Range<Timestamp>| {
+            let is_due = |id: ShareId, at| times.contains(&at) && !executor.sums.are_seconded(place(id, at));
+            checker.unchecked_sums(context, records, is_due)
+        };
+        mark_gate.limit(resolved, executor.last_edit(), &executor.sums, remembered)
     }
 
     /// The replica is about to forget these floors.
     pub(super) fn keep_unchecked_sums(&mut self, context: &mut Context, forgotten: &Floors) {
-        if self.note_unchecked_sums(context, |id| forgotten.covers(id)) {
+        let waits = self.note_unchecked_sums(context, |id| forgotten.covers(id));
+        let bounds = self.group.range.generations().map(|open| forgotten.of(open.id).bound);
+        let told_until = bounds.min().unwrap_or_default();
+        self.mark_gate.hear_no_more_before(told_until, &self.executor.sums);
+        self.executor.sums.forget_before(told_until);
+        if waits {
             self.save_unproved(context);
         }
     }
 
     /// For the attempts whose records are about to go. Returns whether the change log waits for any.
     pub(super) fn note_unchecked_sums(&mut self, context: &Context, goes: impl Fn(ShareId) -> bool) -> bool {
-        let Self { checker, records, catch_up, .. } = self;
+        let Self { checker, records, catch_up, mark_gate, executor, .. } = self;
         if context.map.version().has_seals() && !catch_up.outgoing.is_empty() {
             catch_up.outgoing.note_unchecked(&checker.unchecked_sums(context, records, |id, _| goes(id)));
         }
-        let mut keys = Stretches::default();
-        if self.marks_a_log(context) {
-            let since = self.mark_gate.open_until();
-            keys = self.checker.unchecked_sums(context, &self.records, |id, at| at >= since && goes(id));
-            self.mark_gate.note_forgotten(&keys);
+        if !self.group.marks_a_log(context) {
+            return false;
         }
-        !keys.is_empty()
+        let since = mark_gate.open_until();
+        let mut waits = false;
+        for (id, at) in checker.unchecked(records) {
+            if at >= since && goes(id) && !executor.sums.are_seconded(place(id, at)) {
+                let mut keys = Stretches::default();
+                records.note_tallied(&context.journal, id, &mut keys);
+                waits |= !keys.is_empty();
+                mark_gate.note_forgotten(place(id, at), keys);
+            }
+        }
+        waits
     }
 
     fn save_unproved(&self, context: &mut Context) {

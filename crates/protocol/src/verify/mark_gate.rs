@@ -1,10 +1,13 @@
 //! W11: the change log is marked beyond a sum that no fellow has compared only once that sum's stretch has added up.
 //!
-//! The log has each tally's sum, and W1 compares none while tallies pass one another.
+//! The log has each tally's sum, and W1 compares none while tallies pass one another. Nearly all of those are
+//! [seconded](OrderedSums) instead.
 
-use tessera_model::{Position, Span, Timestamp};
+use std::ops::Range;
 
-use super::Proof;
+use tessera_model::{Position, Span, Timestamp, Version};
+
+use super::{OrderedSums, Proof};
 use crate::format::stretches::Stretches;
 
 #[derive(Default)]
@@ -13,6 +16,8 @@ pub(crate) struct MarkGate {
     open_until: Timestamp,
     /// The keys of unchecked sums whose attempts are forgotten, and that no proof has been begun for.
     forgotten: Stretches<()>,
+    /// The same for each attempt whose sums a fellow may yet second, since floors go by ids and hashes by timestamps.
+    awaited: Vec<(Version, Stretches<()>)>,
     pending: Option<Pending>,
 }
 
@@ -32,16 +37,18 @@ impl MarkGate {
     }
 
     /// Returns how far a mark may go of the way to `resolved`, and has the rest proved. `remembered` gives the keys of the
-    /// unchecked sums that the replica still has records of, from a time on.
+    /// unchecked sums that the replica still has records of, between two times.
     pub fn limit(
         &mut self,
         resolved: Timestamp,
         last_edit: Position,
-        remembered: impl FnOnce(Timestamp) -> Stretches<()>,
+        sums: &OrderedSums,
+        remembered: impl FnOnce(Range<Timestamp>) -> Stretches<()>,
     ) -> Timestamp {
         self.take_passed();
         if self.pending.is_none() && resolved > self.open_until {
-            let mut keys = remembered(self.open_until);
+            self.hear_no_more_before(resolved, sums);
+            let mut keys = remembered(self.open_until..resolved);
             keys.join(&std::mem::take(&mut self.forgotten));
             self.pending = Some(Pending { until: resolved, proof: Proof::of(keys.spans(), last_edit), keys });
             self.take_passed();
@@ -60,13 +67,22 @@ impl MarkGate {
         self.open_until = self.open_until.max(resolved);
     }
 
-    pub fn note_forgotten(&mut self, keys: &Stretches<()>) {
-        self.forgotten.join(keys);
+    pub fn note_forgotten(&mut self, place: Version, keys: Stretches<()>) {
+        self.awaited.push((place, keys));
+    }
+
+    /// The fellows have told all their hashes up to this time, so earlier sums that are not seconded need a proof.
+    pub fn hear_no_more_before(&mut self, time: Timestamp, sums: &OrderedSums) {
+        self.awaited.retain(|(place, _)| !sums.are_seconded(*place));
+        for (_, keys) in self.awaited.extract_if(.., |(place, _)| place.at < time) {
+            self.forgotten.join(&keys);
+        }
     }
 
     /// What a restart or a successor must still prove, beside the attempts that it remembers.
     pub fn unproved(&self) -> Stretches<()> {
         let mut keys = self.forgotten.clone();
+        self.awaited.iter().for_each(|(_, more)| keys.join(more));
         self.pending.iter().for_each(|pending| keys.join(&pending.keys));
         keys
     }
@@ -78,7 +94,7 @@ impl MarkGate {
 
     /// Its proof has failed, or was of other rows. The next mark begins another.
     pub fn call_off(&mut self) {
-        (self.forgotten, self.pending) = (self.unproved(), None);
+        self.pending.take().into_iter().for_each(|pending| self.forgotten.join(&pending.keys));
     }
 
     pub fn is_proving(&self) -> bool {
@@ -106,12 +122,12 @@ mod tests {
 
     #[test]
     fn only_unchecked_sums_hold_a_mark_back_and_none_is_lost_with_its_proof() {
-        let (mut gate, edit) = (MarkGate::default(), Position(1));
-        assert_eq!(gate.limit(Timestamp(5), edit, |_| Stretches::default()), Timestamp(5));
-        gate.note_forgotten(&key("a"));
-        assert_eq!(gate.limit(Timestamp(7), edit, |_| key("b")), Timestamp(5));
+        let (mut gate, edit, sums) = (MarkGate::default(), Position(1), &OrderedSums::default());
+        assert_eq!(gate.limit(Timestamp(5), edit, sums, |_| Stretches::default()), Timestamp(5));
+        gate.note_forgotten(Version { at: Timestamp(6), ..Version::default() }, key("a"));
+        assert_eq!(gate.limit(Timestamp(7), edit, sums, |_| key("b")), Timestamp(5));
         gate.call_off();
-        assert_eq!(gate.limit(Timestamp(9), edit, |_| Stretches::default()), Timestamp(5));
+        assert_eq!(gate.limit(Timestamp(9), edit, sums, |_| Stretches::default()), Timestamp(5));
         assert_eq!(Vec::from_iter(gate.unproved().spans()), [Span::only(b"a"), Span::only(b"b")]);
     }
 }

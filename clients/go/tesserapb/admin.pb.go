@@ -938,7 +938,6 @@ type RangeRoute struct {
 	Moving        bool                   `protobuf:"varint,5,opt,name=moving,proto3" json:"moving,omitempty"`
 	System        bool                   `protobuf:"varint,6,opt,name=system,proto3" json:"system,omitempty"`
 	Leaving       *uint32                `protobuf:"varint,7,opt,name=leaving,proto3,oneof" json:"leaving,omitempty"`
-	Fallbacks     uint32                 `protobuf:"varint,8,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,13 +1017,6 @@ func (x *RangeRoute) GetSystem() bool {
 func (x *RangeRoute) GetLeaving() uint32 {
 	if x != nil && x.Leaving != nil {
 		return *x.Leaving
-	}
-	return 0
-}
-
-func (x *RangeRoute) GetFallbacks() uint32 {
-	if x != nil {
-		return x.Fallbacks
 	}
 	return 0
 }
@@ -6621,7 +6613,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\tR\x06region\"\xd9\x01\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"\xbb\x01\n" +
 	"\n" +
 	"RangeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -6630,8 +6622,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06moving\x18\x05 \x01(\bR\x06moving\x12\x16\n" +
 	"\x06system\x18\x06 \x01(\bR\x06system\x12\x1d\n" +
-	"\aleaving\x18\a \x01(\rH\x00R\aleaving\x88\x01\x01\x12\x1c\n" +
-	"\tfallbacks\x18\b \x01(\rR\tfallbacksB\n" +
+	"\aleaving\x18\a \x01(\rH\x00R\aleaving\x88\x01\x01B\n" +
 	"\n" +
 	"\b_leaving\"I\n" +
 	"\rStatusRequest\x12\x1f\n" +

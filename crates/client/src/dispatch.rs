@@ -13,7 +13,6 @@ mod call;
 mod health;
 mod links;
 mod pace;
-mod relief;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -169,7 +168,6 @@ impl Dispatcher {
         }
         self.ticked = self.now;
         self.pace.pass(elapsed);
-        self.links.compare_waits(self.now);
         // A longer gap means that this process stood still, which is no fault of the nodes.
         self.judge_nodes(elapsed.min(2 * TICK + spacing));
         self.due_calls().into_iter().for_each(|id| self.attend(id));
@@ -264,7 +262,6 @@ impl Dispatcher {
                 if winner > 0 { Some(Resend::Hedge) } else { retried },
                 call.met_overload(),
             );
-            self.links[link].relief.note_answer(wait);
             if wait <= late {
                 self.links[link].health.served(true, self.now);
             }

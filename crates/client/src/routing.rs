@@ -37,8 +37,6 @@ pub struct Range {
     /// Indexes into the nodes, in the order in which to ask them.
     pub replicas: SmallVec<[usize; 5]>,
     pub moving: bool,
-    /// So many of the last replicas are only for when the others fail.
-    pub(crate) fallbacks: usize,
 }
 
 impl Routing {
@@ -89,8 +87,8 @@ impl Range {
         // An older node lists them by age, and the oldest would get all the work.
         let turns = route.id.checked_rem(replicas.len() as u64).filter(|_| !is_ranked);
         replicas.rotate_left(turns.unwrap_or(0) as usize);
-        let pb::RangeRoute { id, start, end, moving, fallbacks, .. } = route;
-        Self { id: RangeId(id), start, end, replicas, moving, fallbacks: fallbacks as usize }
+        let pb::RangeRoute { id, start, end, moving, .. } = route;
+        Self { id: RangeId(id), start, end, replicas, moving }
     }
 }
 

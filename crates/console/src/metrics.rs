@@ -203,11 +203,12 @@ fn cluster(out: &mut Exposition, map: &Map, report: &Report) {
         .by("standing", standings.map(|(name, standing)| (name, members(standing))));
 
     let flagged = |test: fn(&Member) -> bool| map.members().filter(|member| test(member)).count();
-    out.gauge("tessera_members_flagged", "Nodes that the autopilot finds quiet, down or nearly full.").by(
+    out.gauge("tessera_members_flagged", "Nodes that are quiet, down, slow or nearly full.").by(
         "flag",
         [
             ("quiet", flagged(|member| member.health == Health::Quiet)),
             ("down", flagged(|member| member.health == Health::Down)),
+            ("slow", flagged(|member| member.room.slow)),
             ("filling", flagged(|member| member.room.filling)),
         ],
     );

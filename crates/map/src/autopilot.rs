@@ -112,6 +112,8 @@ pub struct Room {
     pub filling: bool,
     /// The load that would keep its protocol thread busy all the time. Since version 8.
     pub capacity: Option<NonZeroU32>,
+    /// It is far slower than its peers, or is catching up, so clients ask it last. Since version 10.
+    pub slow: bool,
 }
 
 /// The first two variants have the bytes of the `bool` that version 7 reads in this place.
@@ -120,21 +122,24 @@ enum EncodedRoom {
     Roomy,
     Filling,
     V8(bool, NonZeroU32),
+    Slow(bool, Option<NonZeroU32>),
 }
 
 impl From<EncodedRoom> for Room {
     fn from(encoded: EncodedRoom) -> Self {
         match encoded {
-            EncodedRoom::Roomy => Self { filling: false, capacity: None },
-            EncodedRoom::Filling => Self { filling: true, capacity: None },
-            EncodedRoom::V8(filling, capacity) => Self { filling, capacity: Some(capacity) },
+            EncodedRoom::Roomy => Self::default(),
+            EncodedRoom::Filling => Self { filling: true, ..Self::default() },
+            EncodedRoom::V8(filling, capacity) => Self { filling, capacity: Some(capacity), slow: false },
+            EncodedRoom::Slow(filling, capacity) => Self { filling, capacity, slow: true },
         }
     }
 }
 
 impl From<Room> for EncodedRoom {
-    fn from(Room { filling, capacity }: Room) -> Self {
+    fn from(Room { filling, capacity, slow }: Room) -> Self {
         match capacity {
+            _ if slow => Self::Slow(filling, capacity),
             Some(capacity) => Self::V8(filling, capacity),
             None if filling => Self::Filling,
             None => Self::Roomy,

@@ -130,6 +130,8 @@ pub enum Change {
         node: NodeId,
         failure: Option<Cause>,
     },
+    /// The member finds itself [slow](crate::Room::slow), or no longer. Only it proposes that. Since version 10.
+    Slow(NodeId, bool),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -292,6 +294,7 @@ impl Draft {
             Change::Divide(current, ref key) => self.divide(current, key),
             Change::Health(node, health) => self.set_health(node, health),
             Change::Filling(node, filling) => self.set_room(node, |room| room.filling = filling),
+            Change::Slow(node, is_slow) => self.set_slow(node, is_slow),
             Change::Capacity(node, capacity) => self.set_room(node, |room| room.capacity = Some(capacity)),
             Change::Readdress { node, ref peer_address, ref client_address } => {
                 self.readdress(node, peer_address, client_address)

@@ -1,8 +1,8 @@
-//! Which machine is where, and which ranges it holds. Clients go by the newest map that any node has.
+//! Which machine is where, and which ranges it holds.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use tessera_map::{Address, Map, Profile};
+use tessera_map::{Address, Map, Profile, routing};
 
 use crate::accounts::{Account, Accounts};
 
@@ -45,12 +45,11 @@ pub struct Layout {
 impl Layout {
     pub fn new(map: &Map, ranges: u16) -> Self {
         let accounts = Accounts::new(ranges);
+        let ranked: HashMap<_, _> = map.ranges().map(|range| range.id).zip(routing::rank(map, "")).collect();
         let replicas_of = |range| {
             let key = accounts.balance_key(accounts.in_range(range, 0));
             let machine = |&node| MachineId::at(&map.member(node).expect("a member").profile.peer_address);
-            let mut replicas: Vec<_> = map.range_of(&key).replicas().iter().map(machine).collect();
-            replicas.sort_by_key(|machine| (machine.zone() + ZONES - range % ZONES) % ZONES);
-            replicas
+            Vec::from_iter(ranked[&map.range_of(&key).id].iter().map(machine))
         };
         let replicas: Vec<_> = (0..ranges.into()).map(replicas_of).collect();
         let pairs =
@@ -62,7 +61,7 @@ impl Layout {
         Self::new(map, self.replicas.len() as u16)
     }
 
-    /// In the order in which clients prefer them, which spreads the coordinators over the zones.
+    /// In the order of the routing reply.
     pub fn replicas(&self, range: usize) -> &[MachineId] {
         &self.replicas[range]
     }

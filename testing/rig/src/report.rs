@@ -10,12 +10,15 @@ use tessera_protocol::report::Event;
 use crate::START;
 use crate::clients::Call;
 use crate::cluster::{Cluster, Usage};
+use crate::layout::MachineId;
 use crate::settings::Settings;
 use crate::workload::Kind;
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Report {
     pub totals: Vec<Waits>,
+    /// Struck or not.
+    pub p99_ms: f64,
     pub timeline: Vec<Period>,
     pub per_call: Costs,
     /// The most of any one node.
@@ -26,6 +29,12 @@ pub struct Report {
     pub moves_in_warm_up: usize,
     /// Those that began after it.
     pub moves: usize,
+    /// How often a node was flagged as slow in the whole run, and how far into the load that last happened.
+    pub slow_flags: usize,
+    pub last_slow_flag_ms: Option<f64>,
+    /// The nodes that are flagged at its end, of those that the fault strikes and of the others.
+    pub slow_struck: usize,
+    pub slow_others: usize,
     /// Of the attempts of the whole run.
     pub fast_path_percent: f64,
     pub audit_failure: Option<String>,
@@ -78,7 +87,17 @@ impl Report {
         let mut busy = Vec::from_iter(cluster.usage.iter().map(|usage| usage.busy));
         busy.sort();
         let moves_in_warm_up = cluster.moves.partition_point(|&began| began < measured.start);
+        let flagged = cluster.map.members().filter(|member| member.room.slow);
+        let (struck, others): (Vec<_>, Vec<_>) =
+            flagged.partition(|member| cluster.fault.strikes(MachineId::at(&member.profile.peer_address)));
+        let mut all = Vec::from_iter(measured_calls.iter().map(wait_ms));
+        all.sort_by(f64::total_cmp);
         Self {
+            p99_ms: percentile(&all, 99),
+            slow_flags: cluster.slow_flags.len(),
+            last_slow_flag_ms: cluster.slow_flags.last().map(|&at| millis(at - START)),
+            slow_struck: struck.len(),
+            slow_others: others.len(),
             totals: waits(measured_calls, settings.late),
             timeline: settings
                 .timeline
@@ -108,6 +127,14 @@ fn millis(duration: Duration) -> f64 {
     duration.as_nanos() as f64 / 1e6
 }
 
+fn wait_ms(call: &Call) -> f64 {
+    call.wait.map_or(f64::INFINITY, millis)
+}
+
+fn percentile(sorted: &[f64], percent: usize) -> f64 {
+    sorted.get(sorted.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default()
+}
+
 fn timeline(calls: &[Call], period: Duration, late: Duration) -> Vec<Period> {
     let number = |call: &Call| (call.sent - START).as_nanos() / period.as_nanos();
     let periods = calls.chunk_by(|one, other| number(one) == number(other));
@@ -122,16 +149,12 @@ fn timeline(calls: &[Call], period: Duration, late: Duration) -> Vec<Period> {
 fn waits(calls: &[Call], late: Duration) -> Vec<Waits> {
     let mut groups: BTreeMap<_, Vec<f64>> = BTreeMap::new();
     for call in calls {
-        groups
-            .entry((call.is_struck, call.task.kind()))
-            .or_default()
-            .push(call.wait.map_or(f64::INFINITY, millis));
+        groups.entry((call.is_struck, call.task.kind())).or_default().push(wait_ms(call));
     }
     let summarise = |((struck, kind), mut waits): (_, Vec<f64>)| {
         waits.sort_by(f64::total_cmp);
         let calls = waits.len();
-        let [p50_ms, p90_ms, p99_ms, max_ms] =
-            [50, 90, 99, 100].map(|percent| waits[(calls - 1) * percent / 100]);
+        let [p50_ms, p90_ms, p99_ms, max_ms] = [50, 90, 99, 100].map(|percent| percentile(&waits, percent));
         let above =
             |limit| 100.0 * (calls - waits.partition_point(|&wait| wait <= limit)) as f64 / calls as f64;
         let (late_percent, failed_percent) = (above(millis(late)), above(f64::MAX));
@@ -151,7 +174,8 @@ impl fmt::Display for Report {
             waits.iter().try_for_each(|waits| writeln!(f, "{start_ms:8}  {waits}"))?;
         }
         self.totals.iter().try_for_each(|waits| writeln!(f, "{:>8}  {waits}", "total"))?;
-        writeln!(f, "\nfor each call: {}", self.per_call)?;
+        writeln!(f, "\np99 of all calls: {:.2} ms", self.p99_ms)?;
+        writeln!(f, "for each call: {}", self.per_call)?;
         writeln!(
             f,
             "the most on one node: {:.0} packets a second, {:.0}% busy, {} records",
@@ -159,6 +183,11 @@ impl fmt::Display for Report {
         )?;
         writeln!(f, "the median node: {:.0}% busy", self.busy_percent_median)?;
         writeln!(f, "moves: {} in the warm-up, {} after it", self.moves_in_warm_up, self.moves)?;
+        if let Some(last) = self.last_slow_flag_ms {
+            let Self { slow_flags, slow_struck, slow_others, .. } = self;
+            write!(f, "flagged as slow: {slow_flags} times up to {last:.0} ms; ")?;
+            writeln!(f, "at the end {slow_struck} struck nodes and {slow_others} others")?;
+        }
         writeln!(f, "fast path: {:.1}%", self.fast_path_percent)?;
         match &self.audit_failure {
             None => write!(f, "audit: clean"),

@@ -491,19 +491,3 @@ fn a_large_request_gets_time_to_leave_before_it_is_sent_again() {
     assert!((1000..1200).contains(&wait_for_another_node(250_000, false, false)));
     assert!((5000..5200).contains(&wait_for_another_node(2_000_000, false, false)));
 }
-
-#[test]
-fn a_late_node_is_not_relieved_by_a_fallback() {
-    let choices = [0, 1, 2].map(|fallbacks| {
-        let mut response = crate::routing::tests::response(3, 1);
-        response.ranges[0].fallbacks = fallbacks;
-        let start = Instant::now();
-        let mut links = Links::new(&[], Arc::new(Routing::new(response).unwrap()), start);
-        for (link, wait) in links.all.iter_mut().zip([40, 1, 1]) {
-            (0..100).for_each(|_| link.relief.note_answer(Duration::from_millis(wait)));
-        }
-        links.compare_waits(start + relief::PERIOD);
-        links.choose(0, |_| false, None).unwrap().0
-    });
-    assert_eq!(choices, [1, 1, 0]);
-}

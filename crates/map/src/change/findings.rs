@@ -67,6 +67,13 @@ impl Draft {
         Ok(())
     }
 
+    pub(super) fn set_slow(&mut self, node: NodeId, is_slow: bool) -> Result<(), Refusal> {
+        if !self.map.version().has_slow_flags() || is_slow && !self.map.has_room_for_slow_flag() {
+            return Err(Refusal::Outdated);
+        }
+        self.set_room(node, |room| room.slow = is_slow)
+    }
+
     pub(super) fn relabel(&mut self, node: NodeId, labels: &Labels) -> Result<(), Refusal> {
         let mut member = Member::clone(&*self.member(node)?);
         if member.profile.labels() == *labels {

@@ -54,4 +54,6 @@ features! {
     has_upheld_winners since V10;
     /// An operator can mend the rows of a halted range.
     has_mends since V10;
+    /// Nodes compare their delays, and the map flags those that are slow.
+    has_slow_flags since V10;
 }

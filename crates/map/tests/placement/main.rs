@@ -12,5 +12,6 @@ mod pairs;
 mod precedents;
 mod random;
 mod regions;
+mod routing;
 mod stories;
 mod system_range;

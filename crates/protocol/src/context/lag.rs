@@ -54,6 +54,11 @@ impl Context {
         self.node.lag_gauge.is_busy(&self.timing)
     }
 
+    /// How long this node's packets have lately waited, on average.
+    pub fn mean_wait(&self) -> Duration {
+        self.node.lag_gauge.mean()
+    }
+
     pub fn is_crowded(&self, node: NodeId) -> bool {
         self.lag(node).is_crowded(self.now())
     }

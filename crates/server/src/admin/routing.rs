@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use tessera_api::{is_moving, pb};
-use tessera_map::{Health, Map, Standing};
+use tessera_map::{Health, Map, Standing, routing};
 
-use super::ranking::{landmarks, rank};
+use super::landmarks::landmarks;
 
 pub fn of(map: &Map, region: &str) -> pb::RoutingResponse {
     let present = || map.members().filter(|member| member.standing != Standing::Lost);
@@ -17,20 +17,16 @@ pub fn of(map: &Map, region: &str) -> pb::RoutingResponse {
         draining: member.standing == Standing::Draining,
         region: member.profile.region().unwrap_or_default().into(),
     });
-    let ranges = map.ranges().map(|range| pb::RangeRoute {
+    let ranges = map.ranges().zip(routing::rank(map, region)).map(|(range, ranked)| pb::RangeRoute {
         id: range.id.0,
         start: range.span.start.to_vec().into(),
         end: range.span.end.to_vec().into(),
-        replicas: range.replicas().iter().filter_map(|node| indexes.get(node).copied()).collect(),
+        replicas: ranked.iter().map(|node| indexes[node]).collect(),
         moving: is_moving(map, range),
         system: range.is_system(),
-        leaving: (range.movement.as_ref())
-            .and_then(|movement| if movement.turned_back { movement.to } else { movement.from })
-            .and_then(|node| indexes.get(&node).copied()),
-        fallbacks: 0,
+        leaving: routing::leaver(range).and_then(|node| indexes.get(&node).copied()),
     });
-    let (nodes, mut ranges) = (Vec::from_iter(nodes), Vec::from_iter(ranges));
-    rank(&mut ranges, &nodes, region);
+    let (nodes, ranges) = (Vec::from_iter(nodes), Vec::from_iter(ranges));
     let up = present().filter(|member| member.health == Health::Up && member.standing.stays());
     pb::RoutingResponse {
         cluster: map.cluster().0,

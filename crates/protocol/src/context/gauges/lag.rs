@@ -69,6 +69,10 @@ impl LagGauge {
         self.mean >= timing.busy_wait()
     }
 
+    pub fn mean(&self) -> Duration {
+        self.mean
+    }
+
     pub fn lag(&self) -> Lag {
         self.lag
     }

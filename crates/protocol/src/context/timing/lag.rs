@@ -16,6 +16,21 @@ impl Timing {
         (self.quiet / 40).max(self.round / 5)
     }
 
+    /// A node with a shorter delay is not slow, however quick its peers are.
+    pub(crate) fn slow_delay(&self) -> Duration {
+        self.least_lag()
+    }
+
+    /// How often a node that has work looks whether it is slow.
+    pub(crate) fn slowness_period(&self) -> Duration {
+        self.gossip / 4
+    }
+
+    /// For how long a node must be prompt to lose its flag, if it has had so many for its delay in a row.
+    pub(crate) fn slow_flag_time(&self, flags: u32) -> Duration {
+        self.gossip * 2 * 4u32.pow(flags)
+    }
+
     pub(crate) fn crowding_lag(&self) -> Duration {
         self.quiet / 2
     }

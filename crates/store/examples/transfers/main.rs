@@ -5,23 +5,24 @@
 //! The defaults are two of six nodes at 150,000 transfers and one move a second. Figures are for one transfer on
 //! its three replicas, without the journal.
 
+mod clocks;
 mod node;
 mod workload;
 
-use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use fastrand::Rng;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
 use tessera_budget::Work;
-use tessera_model::{CopyId, Span};
+use tessera_model::CopyId;
 use tessera_store::{Options, bytes_under};
 
+use crate::clocks::{cpu_time, io_count, spread, timed};
 use crate::node::{Costs, Node};
-use crate::workload::{Accounts, RANGES};
+use crate::workload::{Accounts, RANGES, prove_all};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -66,7 +67,7 @@ fn main() {
         background_threads: 2 * Options::default().background_threads,
         ..Options::default()
     };
-    let accounts = Accounts::new(args.accounts / args.scale);
+    let accounts = Accounts::new(args.accounts / args.scale, false);
     let open = |id: u8| Node::open(id, &folder.path().join(id.to_string()), &options, &accounts);
     let nodes = thread::scope(|scope| {
         [0, 1].map(|id| scope.spawn(move || open(id))).map(|node| node.join().unwrap())
@@ -122,17 +123,7 @@ fn main() {
         megabytes(peak_bytes)
     );
     println!("writes took {}; statements {}", spread(costs.write_times), spread(costs.statement_times));
-    prove_all(&nodes[0]);
-}
-
-fn prove_all(node: &Node) {
-    let (mut rest, mut cpu) = (vec![Span::data(), Span::data().listing()], Duration::ZERO);
-    while !rest.is_empty() {
-        let proof = timed(&mut cpu, || node.store.prove(rest).unwrap());
-        assert_eq!(proof.broken, [], "these stretches are broken");
-        rest = proof.rest;
-    }
-    println!("a node proved its {} stretches in {cpu:.1?}", node.store.seal_counts().unwrap().sealed);
+    prove_all(&nodes[0].store);
 }
 
 fn keep_moving(nodes: &[Node; 2], accounts: &Accounts, args: &Args, running: &AtomicBool) -> Costs {
@@ -160,8 +151,7 @@ impl Totals {
             let spent = usages.iter().flat_map(|usage| usage.spent_bytes());
             spent.filter(|(work, _)| *work == wanted).map(|(_, bytes)| bytes).sum()
         };
-        let counts = fs::read_to_string("/proc/self/io").unwrap();
-        let written = counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap();
+        let written = io_count("self", "wchar");
         Self {
             cpu: cpu_time(ClockId::ProcessCPUTime),
             bytes: [written, spent(Work::Flush), spent(Work::Copy)],
@@ -180,13 +170,6 @@ fn wait_until_idle() {
     }
 }
 
-fn spread(mut times: Vec<Duration>) -> String {
-    times.sort();
-    let quantile =
-        |percent| times.get(times.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default();
-    format!("p50 {:.1?}, p99 {:.1?}, max {:.1?}", quantile(50), quantile(99), quantile(100))
-}
-
 /// With a name for profiles.
 fn spawn<'scope, T: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
@@ -194,16 +177,4 @@ fn spawn<'scope, T: Send + 'scope>(
     work: impl FnOnce() -> T + Send + 'scope,
 ) -> ScopedJoinHandle<'scope, T> {
     thread::Builder::new().name(name.into()).spawn_scoped(scope, work).unwrap()
-}
-
-/// Adds the CPU time that this thread spends on the work.
-fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let began = cpu_time(ClockId::ThreadCPUTime);
-    let result = work();
-    *total += cpu_time(ClockId::ThreadCPUTime) - began;
-    result
-}
-
-fn cpu_time(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }

@@ -8,20 +8,17 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tessera_model::{CellView, CopyId, Key, Row, Span, Timestamp, Value};
-use tessera_protocol::disk::{
-    BulkWork, Completion, Met, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
-};
+use tessera_model::CopyId;
+use tessera_protocol::disk::{BulkWork, Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store};
 
-use crate::workload::{Accounts, NOBODY, RANGES};
-use crate::{Args, spawn, timed};
+use crate::clocks::timed;
+use crate::workload::{Accounts, NOBODY, RANGES, START, read_statement};
+use crate::{Args, spawn};
 
 const TURN: Duration = Duration::from_millis(1);
 const TURNS_PER_SECOND: u64 = 1_000;
-const START: Timestamp = Timestamp(1_800_000_000_000_000_000);
 const OPENED_AT_ONCE: u64 = 1_000;
-const STATEMENT_ROWS: usize = 20;
 
 /// CPU time, and how long calls took.
 #[derive(Default)]
@@ -70,7 +67,7 @@ pub struct Node<'a> {
 
 impl<'a> Node<'a> {
     pub fn open(id: u8, folder: &Path, options: &Options, accounts: &'a Accounts) -> Self {
-        let balances = vec![Met::UNKNOWN; RANGES * accounts.per_range() as usize].into();
+        let balances = accounts.unknown_balances().into();
         let node = Self { id, store: Store::open(folder, options).unwrap(), accounts, balances };
         let (mut random, per_range) = (Rng::with_seed(id.into()), accounts.per_range());
         node.name_edges();
@@ -172,39 +169,17 @@ impl<'a> Node<'a> {
         let (mut costs, mut random) = (Costs::default(), Rng::with_seed(2));
         while args.statements > 0 && running.load(Relaxed) {
             let account = self.accounts.draw(&mut random, self.id);
-            let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
-            let scan = ScanRead {
-                span: Span { start, end },
-                reverse: false,
-                rows_max: STATEMENT_ROWS,
-                unstored: vec![],
-            };
-            let (budget, began) = (ScanBudget { rows: STATEMENT_ROWS, bytes: 1 << 20 }, Instant::now());
-            timed(&mut costs.statements, || {
-                self.store.begin_scans(ReadId(0), vec![scan], budget).run().unwrap()
-            });
+            let began = Instant::now();
+            timed(&mut costs.statements, || read_statement(&self.store, &account));
             costs.statement_times.push(began.elapsed());
             thread::sleep(Duration::from_secs(1) / args.statements);
         }
         costs
     }
 
-    /// As in a node, each has met its balances and no outcome, and writes its ledger rows blindly.
     fn write_transfers(&self, transfers: Vec<Writes>, costs: &mut Costs) {
         let mut balances = self.balances.lock();
-        let with_met = |writes: Writes| {
-            let met = writes.iter().map(|write| match self.accounts.number_of(write.cell) {
-                Some(number) => {
-                    let row =
-                        write.value.map(|value| Row { value: Value::new(value), version: write.version });
-                    std::mem::replace(&mut balances[number], Met::of(write.cell, row.as_ref()))
-                }
-                None if matches!(write.cell, CellView::Outcome(..)) => Met::of(write.cell, None),
-                None => Met::UNKNOWN,
-            });
-            let met = met.collect();
-            StoreEdit::Rewrite(writes, met)
-        };
+        let with_met = |writes| self.accounts.with_met(writes, &mut balances);
         let edits = timed(&mut costs.drawing, || transfers.into_iter().map(with_met).collect());
         let began = Instant::now();
         let written = timed(&mut costs.writing, || self.write(edits));

@@ -1,29 +1,41 @@
 //! Accounts, and the rows that `tessera bench transfer` makes of them.
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
 
 use fastrand::Rng;
 use tessera_model::{
-    AttemptId, Cell, CellView, IncarnationId, Key, NodeId, RequestId, Span, Timestamp, Uuid, Value, Version,
+    AttemptId, Cell, CellView, IncarnationId, Key, NodeId, RequestId, Row, Span, Timestamp, Uuid, Value,
+    Version,
 };
-use tessera_protocol::disk::Writes;
+use tessera_protocol::disk::{Met, ReadId, ScanBudget, ScanRead, StoreEdit, Writes};
+use tessera_store::Store;
+
+use crate::clocks::timed;
 
 pub const RANGES: usize = 600;
 /// The holder of a range that is moving.
 pub const NOBODY: u8 = u8::MAX;
+pub const START: Timestamp = Timestamp(1_800_000_000_000_000_000);
+const STATEMENT_ROWS: usize = 20;
+/// Makes an account's number look like a UUID.
+const LONG_TAIL: &str = "-0000-4000-8000-000000000000";
 const NUMBERS: u64 = 100_000_000;
 const WEALTH: i64 = 1_000_000_000_000;
 
 pub struct Accounts {
     count: u64,
+    /// Of each account's key.
+    tail: &'static str,
     holders: Vec<AtomicU8>,
 }
 
 impl Accounts {
-    pub fn new(count: u64) -> Self {
+    pub fn new(count: u64, has_long_keys: bool) -> Self {
         let mut random = Rng::with_seed(4);
         Self {
             count: count - count % RANGES as u64,
+            tail: if has_long_keys { LONG_TAIL } else { "" },
             holders: (0..RANGES).map(|_| random.u8(..2).into()).collect(),
         }
     }
@@ -81,16 +93,59 @@ impl Accounts {
         Writes::of(version(random, now), cells)
     }
 
+    /// For [`Self::with_met`].
+    pub fn unknown_balances(&self) -> Vec<Met> {
+        vec![Met::UNKNOWN; self.count as usize]
+    }
+
+    /// As in a node, a transfer has met its balances and no outcome, and writes its ledger rows blindly. `balances` has what
+    /// the next write to each will have met.
+    pub fn with_met(&self, writes: Writes, balances: &mut [Met]) -> StoreEdit {
+        let met = writes.iter().map(|write| match self.number_of(write.cell) {
+            Some(number) => {
+                let row = write.value.map(|value| Row { value: Value::new(value), version: write.version });
+                std::mem::replace(&mut balances[number], Met::of(write.cell, row.as_ref()))
+            }
+            None if matches!(write.cell, CellView::Outcome(..)) => Met::of(write.cell, None),
+            None => Met::UNKNOWN,
+        });
+        let met = met.collect();
+        StoreEdit::Rewrite(writes, met)
+    }
+
     /// Whose balance this is.
-    pub fn number_of(&self, cell: CellView) -> Option<usize> {
+    fn number_of(&self, cell: CellView) -> Option<usize> {
         let CellView::Value(key) = cell else { return None };
-        let number: u64 = str::from_utf8(key.strip_prefix(b"acct/")?).ok()?.parse().ok()?;
+        let number: u64 = str::from_utf8(key.strip_prefix(b"acct/")?.strip_suffix(self.tail.as_bytes())?)
+            .ok()?
+            .parse()
+            .ok()?;
         Some((number * self.count).div_ceil(NUMBERS) as usize)
     }
 
     fn key(&self, account: u64) -> Key {
-        Key::new(format!("acct/{:08}", account * NUMBERS / self.count))
+        Key::new(format!("acct/{:08}{}", account * NUMBERS / self.count, self.tail))
     }
+}
+
+pub fn read_statement(store: &Store, account: &Key) {
+    let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
+    let scan =
+        ScanRead { span: Span { start, end }, reverse: false, rows_max: STATEMENT_ROWS, unstored: vec![] };
+    store
+        .begin_scans(ReadId(0), vec![scan], ScanBudget { rows: STATEMENT_ROWS, bytes: 1 << 20 })
+        .run()
+        .unwrap();
+}
+
+pub fn prove_all(store: &Store) {
+    let (mut rest, mut cpu) = (vec![Span::data(), Span::data().listing()], Duration::ZERO);
+    while !rest.is_empty() {
+        let proof = timed(&mut cpu, || store.prove(rest).unwrap());
+        assert_eq!(proof.broken, [], "these stretches are broken");
+        rest = proof.rest;
+    }
+    println!("a node proved its {} stretches in {cpu:.1?}", store.seal_counts().unwrap().sealed);
 }
 
 /// A fifth of the attempts commit later than their own time.

@@ -6,7 +6,7 @@ use crate::Quota;
 #[derive(Clone, Debug)]
 pub struct Options {
     /// An eighth is left to the kernel's cache of the tables, and the rest is for small values, about 70 bytes for
-    /// each balance. Indexes and filters come on top.
+    /// each balance with a short key. Indexes and filters come on top.
     pub cache_bytes: usize,
     /// The most rows that are gathered for one drain. While it lasts, about twice this is in memory.
     /// Rows of over 4 KiB, and those of a transaction beyond its first KiB, count four times.

@@ -54,3 +54,32 @@ fn the_outcomes_of_one_long_home_key_have_a_small_index() {
         });
     }
 }
+
+/// Whether memory alone answers a load of this key, once it has been written.
+fn is_cached(key: &str, values: &[Option<&[u8]>]) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, cell) = (Store::open(folder.path(), &Options::small()).unwrap(), Cell::Value(Key::new(key)));
+    for value in values {
+        let edits =
+            vec![StoreEdit::Write(Writes::of(Version::default(), [(cell.clone(), value.map(Value::new))]))];
+        store.write(&[StoreBatch { position: store.applied_position().next(), edits }]).unwrap();
+    }
+    let Some((_, row)) = store.load_now(&mut vec![(ReadId(0), cell)]).pop() else { return false };
+    assert_eq!(row.map(|row| row.value), values.last().unwrap().map(Value::new));
+    true
+}
+
+#[test]
+fn the_balance_of_a_long_key_is_cached_until_it_is_deleted_or_grows_large() {
+    const KEY: &str = "accounts/0b5ae3d2-6f0c-4c57-9a0e-1d6f3b1c8e42";
+    assert!(is_cached(KEY, &[Some(b"100"), Some(b"70")]));
+    assert!(!is_cached(KEY, &[Some(b"100"), None]));
+    assert!(!is_cached(KEY, &[Some(b"100"), Some(&[0; 500])]));
+}
+
+#[test]
+fn small_ledger_rows_do_not_push_balances_out_of_the_cache() {
+    for leg in ["", "/0001"] {
+        assert!(!is_cached(&format!("acct/00000007/fe5ce83b2a1f8c3b5d0e9a7c41f2b6d8{leg}"), &[Some(b"-30")]));
+    }
+}

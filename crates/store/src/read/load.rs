@@ -51,11 +51,9 @@ pub fn load(rows: &Rows, cells: &[(ReadId, Cell)]) -> Result<Vec<(ReadId, Option
         for ((key, row), stored) in wanted.iter_mut().zip(&found) {
             let Some(stored) = stored.as_ref().map_err(Clone::clone)? else { continue };
             **row = Some(checked(family, key, stored)?);
-            records.push((&key[..], Some(&stored[..])));
+            records.extend(family.is_cached(key).then_some((&key[..], Some(&stored[..]))));
         }
-        if family == Family::Short {
-            search.offer(&records);
-        }
+        search.offer(&records);
     }
     Ok(loaded)
 }

@@ -33,18 +33,16 @@ impl<'a> CachedRows<'a> {
     /// Call it for many cells before loading any, so that their misses of the processor's cache overlap.
     pub fn warm(&self, cell: CellView) {
         match Family::of(cell) {
-            Family::Short => self.recent.warm(KeyHash::of_cell(cell)),
-            Family::Long => {}
+            Family::Short | Family::Long => self.recent.warm(KeyHash::of_cell(cell)),
             Family::Outcomes => self.buffers.iter().for_each(|buffer| buffer.warm(KeyHash::of_cell(cell))),
         }
     }
 
     /// Lends the cell's row, if it has one, to `take`. `None` if it takes a search to tell.
     pub fn load<T>(&self, cell: CellView, take: impl FnOnce(Option<RowView>) -> T) -> Option<T> {
-        match (cell, Family::of(cell)) {
-            (CellView::Value(key), Family::Short) => self.recent.row(key, |row| take(Some(row))),
-            (CellView::Value(_), _) => None,
-            (CellView::Outcome(_, uuid), _) => {
+        match cell {
+            CellView::Value(key) => self.recent.row(key, |row| take(Some(row))),
+            CellView::Outcome(_, uuid) => {
                 let may_be_buffered =
                     self.buffers.iter().any(|buffer| buffer.may_hold(KeyHash::of_cell(cell)));
                 (!may_be_buffered && !self.times.may_hold(uuid.time())).then(|| take(None))

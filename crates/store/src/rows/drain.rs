@@ -204,6 +204,7 @@ impl Rows {
     /// Returns the buffers that there were.
     fn begin_buffer(&self) -> Buffers {
         let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
+        fresh.take_fences_of(&self.newest());
         let (_writing, full) = (self.writing.lock(), self.buffers());
         fresh.set_applied_position(full[0].applied_position());
         let all = [fresh].into_iter().chain(full.iter().cloned()).collect();
@@ -235,7 +236,7 @@ impl Rows {
             tombstones.finish()?;
         }
         self.tables.times.write().merge(&drained.times);
-        self.tables.adopt(family, &drained.paths)?;
+        self.tables.link_in(family, &drained.paths)?;
         draft.into_iter().for_each(|draft| draft.adopt(&self.seals, family));
         buffer.set_adopted(family);
         Ok(true)

@@ -25,7 +25,7 @@ impl<'a> Search<'a> {
         Self { rows, removals, buffers: rows.buffers() }
     }
 
-    /// Takes checked rows of short keys that none of the buffers had. It never waits for the writer.
+    /// Takes checked rows that may be cached, and that none of the buffers had. It never waits for the writer.
     pub fn offer(&self, found: &[Record]) {
         // Hashed, so that keys which are read in turn all get their chance.
         let draw = || KeyHash::of(&self.rows.finds.fetch_add(1, Relaxed).to_le_bytes()).0;
@@ -37,9 +37,7 @@ impl<'a> Search<'a> {
         // Then every write since the search began is in this buffer.
         if Arc::ptr_eq(&newest, &self.buffers[0]) && *self.rows.removals.lock() == self.removals {
             let hashed = found.iter().map(|record| (*record, KeyHash::of(record.0)));
-            let (records, hashes): (Vec<_>, Vec<_>) =
-                hashed.filter(|(_, hash)| !newest.may_hold(*hash)).unzip();
-            self.rows.write_recent(&records, &hashes);
+            self.rows.write_recent(&Vec::from_iter(hashed.filter(|(_, hash)| !newest.may_hold(*hash))));
         }
     }
 }

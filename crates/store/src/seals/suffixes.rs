@@ -23,8 +23,7 @@ fn initial(suffix: Suffix) -> u8 {
 impl Suffixes {
     #[inline]
     pub fn of(family: Family, key: &[u8]) -> Suffix {
-        let uuid = key.last_chunk().filter(|_| family == Family::Outcomes);
-        uuid.map_or_else(|| last_suffix(key), |uuid| Suffix::from_be_bytes(*uuid))
+        family.id_in(key).unwrap_or_else(|| last_suffix(key))
     }
 
     #[inline]
@@ -82,6 +81,18 @@ mod tests {
                     .iter()
                     .for_each(|name| suffixes.add(of(name)));
             }
+        }
+    }
+
+    #[test]
+    fn no_leg_of_a_new_transfer_needs_a_search() {
+        let mut suffixes = Suffixes::default();
+        for millis in 1_800_000_000_000..1_800_000_000_100_u128 {
+            let row = format!("acct/00000007/{:032x}", !(millis << 80 | 7 << 76 | 2 << 62));
+            let legs =
+                ["", "/0001", "/00f2"].map(|leg| Suffixes::of(Family::Long, [&row, leg].concat().as_bytes()));
+            assert!(legs.iter().all(|leg| !suffixes.may_hold(*leg)));
+            legs.into_iter().for_each(|leg| suffixes.add(leg));
         }
     }
 

@@ -1,10 +1,11 @@
 //! How accounts and their ledgers are laid out in keys and values.
 //!
-//! A balance is `acct/NNNNNNNN`. A ledger row is that, a slash and the complement of the transfer's
+//! A balance is `acct/NNNNNNNN`, or `acct/<uuid>` with those digits first. A ledger row is that, a slash and the complement of the transfer's
 //! UUID in hex, so that the newest rows sort next to the balance. It holds the account's gain, the
 //! run's tag and random bytes, with spaces between.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -18,35 +19,50 @@ const WEALTH: i64 = 1_000_000_000_000;
 /// One account in this many opens empty, so that some transfers are declined and guards matter.
 const POOR_ONE_IN: u64 = 200;
 const PREFIX: &[u8] = b"acct/";
-const BALANCE_KEY_BYTES: usize = PREFIX.len() + 8;
+/// Makes an account's number into a UUID.
+const LONG_TAIL: &[u8] = b"-0000-4000-8000-000000000000";
+
+/// It is not on the heap.
+pub type Key = SmallVec<[u8; 96]>;
+
+/// A process makes one run, so this is set once, before any key is made.
+static HAS_LONG_KEYS: AtomicBool = AtomicBool::new(false);
+
+pub fn use_long_keys() {
+    HAS_LONG_KEYS.store(true, Relaxed);
+}
+
+/// What follows the digits in an account's key. Accounts of the other kind count as someone else's keys.
+pub fn tail() -> &'static [u8] {
+    if HAS_LONG_KEYS.load(Relaxed) { LONG_TAIL } else { b"" }
+}
 
 /// The digits in an account's key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Number(pub u32);
 
 impl Number {
-    pub fn key(self) -> [u8; BALANCE_KEY_BYTES] {
-        let mut key = *b"acct/00000000";
+    pub fn key(self) -> Key {
+        let mut key = Key::from_slice(b"acct/00000000");
         let mut rest = self.0;
         for digit in key[PREFIX.len()..].iter_mut().rev() {
             *digit += (rest % 10) as u8;
             rest /= 10;
         }
+        key.extend_from_slice(tail());
         key
     }
 
     /// What the keys of its ledger rows begin with.
-    pub fn ledger(self) -> [u8; BALANCE_KEY_BYTES + 1] {
-        let mut prefix = [b'/'; _];
-        prefix[..BALANCE_KEY_BYTES].copy_from_slice(&self.key());
+    pub fn ledger(self) -> Key {
+        let mut prefix = self.key();
+        prefix.push(b'/');
         prefix
     }
 
-    pub fn row_key(self, transfer: Uuid) -> [u8; BALANCE_KEY_BYTES + 33] {
-        let mut key = [0; _];
-        let (prefix, name) = key.split_at_mut(BALANCE_KEY_BYTES + 1);
-        prefix.copy_from_slice(&self.ledger());
-        complement(transfer).simple().encode_lower(name);
+    pub fn row_key(self, transfer: Uuid) -> Key {
+        let mut key = self.ledger();
+        key.extend_from_slice(complement(transfer).simple().encode_lower(&mut [0; 32]).as_bytes());
         key
     }
 
@@ -67,7 +83,7 @@ pub fn parse_key(key: &[u8]) -> Option<(Number, Option<Uuid>)> {
     let (digits, rest) = key.strip_prefix(PREFIX)?.split_at_checked(8)?;
     let add = |number, digit: &u8| digit.is_ascii_digit().then(|| 10 * number + u32::from(digit - b'0'));
     let number = Number(digits.iter().try_fold(0, add)?);
-    match rest {
+    match rest.strip_prefix(tail())? {
         [] => Some((number, None)),
         [b'/', hex @ ..] if hex.len() == 32 => {
             Some((number, Some(complement(Uuid::try_parse_ascii(hex).ok()?))))
@@ -162,7 +178,7 @@ mod tests {
     #[test]
     fn the_newest_row_is_next_to_the_balance_and_home_to_its_id() {
         let (account, id) = (Number(7), tessera_client::RequestId::in_ledger(Number(7).ledger()));
-        assert_eq!(*id.home_key, account.row_key(id.uuid));
+        assert_eq!(*id.home_key, *account.row_key(id.uuid));
         assert!(account.row_key(id.uuid) < account.row_key(Uuid::from_u128(id.uuid.as_u128() - 1)));
     }
 }

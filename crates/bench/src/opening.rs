@@ -17,7 +17,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::limits::STEPS_MAX;
 use tessera_client::{Client, Scan, Transaction, Verdict};
 
-use crate::accounts::{Accounts, Number, integer};
+use crate::accounts::{Accounts, Number, integer, tail};
 use crate::team::Team;
 
 /// Exists once balances may differ from what they opened with.
@@ -33,6 +33,11 @@ const FOLDERS: &str = "bench/folders/";
 const BATCH_MAX: usize = (STEPS_MAX - 1) / 2;
 const AT_ONCE_PER_NODE: usize = 16;
 const AT_ONCE_MAX: usize = 512;
+
+/// Accounts with long keys have notes of their own.
+fn for_these_keys(notes: &str) -> String {
+    if tail().is_empty() { notes.into() } else { notes.replacen("bench/", "bench/long-keys/", 1) }
+}
 
 /// Returns every set of accounts that is now open.
 pub async fn open(client: &Client, team: &Team, accounts: Accounts) -> Result<Vec<Accounts>> {
@@ -53,7 +58,7 @@ pub async fn open(client: &Client, team: &Team, accounts: Accounts) -> Result<Ve
         sets.push(accounts);
     }
     team.meet("opened").await?;
-    client.put(format!("{OPEN_SETS}{}", accounts.0), "").await?;
+    client.put(format!("{}{}", for_these_keys(OPEN_SETS), accounts.0), "").await?;
     let folders =
         Folder::all(client).await?.filter(|it| it.accounts == accounts && share.contains(&it.index));
     let deletions = stream::iter(folders).map(|folder| folder.delete(client));
@@ -70,12 +75,13 @@ struct Folder {
 
 impl Folder {
     async fn all(client: &Client) -> Result<impl Iterator<Item = Self> + use<>> {
-        let listed = notes(client, FOLDERS).await?.into_iter().filter(|[size, index]| index < size);
+        let listed =
+            notes(client, &for_these_keys(FOLDERS)).await?.into_iter().filter(|[size, index]| index < size);
         Ok(listed.map(|[size, index]| Self { accounts: Accounts(size), index }))
     }
 
     fn listing(self) -> String {
-        format!("{FOLDERS}{}/{}", self.accounts.0, self.index)
+        format!("{}{}/{}", for_these_keys(FOLDERS), self.accounts.0, self.index)
     }
 
     fn prefix(self) -> String {
@@ -149,7 +155,7 @@ impl Opened {
 }
 
 async fn open_sets(client: &Client) -> Result<Vec<Accounts>> {
-    let sizes = notes(client, OPEN_SETS).await?;
+    let sizes = notes(client, &for_these_keys(OPEN_SETS)).await?;
     Ok(sizes.into_iter().filter(|&[size]| size > 0).map(|[size]| Accounts(size)).collect())
 }
 

@@ -56,7 +56,8 @@ impl Job for Reads {
                 Ok(receipt) => receipt,
                 Err(error) => return Fate::GivenUp(error.to_string()),
             };
-        let entry = receipt.entry(0).filter(|entry| *entry.key == account.key() && !entry.version.is_empty());
+        let entry =
+            receipt.entry(0).filter(|entry| *entry.key == *account.key() && !entry.version.is_empty());
         match entry.and_then(|entry| integer(&entry.value)) {
             Some(balance) if balance == account.opening_balance() => {}
             Some(0..) => lane.notes.lock().changed += 1,
@@ -75,6 +76,7 @@ struct Results {
 pub async fn run(target: Target, args: Args) -> Result<Report> {
     let settings = &args.settings;
     settings.check()?;
+    settings.choose_keys();
     let target = target.explore(settings).await?;
     let client = target.connect_patiently().await?;
     let team =

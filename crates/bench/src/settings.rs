@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tessera_client::Options;
 
-use crate::accounts::NUMBERS;
+use crate::accounts::{NUMBERS, use_long_keys};
 use crate::demand::Demand;
 use crate::part::Part;
 use crate::schedule::Schedule;
@@ -18,6 +18,9 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 100_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(2..=i64::from(NUMBERS)))]
     pub accounts: u32,
+    /// Give the accounts keys like acct/<uuid>. They are other accounts than those with short keys
+    #[arg(long)]
+    pub long_keys: bool,
     /// Run on a cluster that `tessera dev` did not make. This leaves made-up accounts under acct/, and
     /// notes under bench/. An account that is already there stops the run, and is not touched
     #[arg(long, env = "TESSERA_BENCH_ANY_CLUSTER")]
@@ -88,6 +91,13 @@ impl Settings {
         ensure!(self.slow != Some(Duration::ZERO), "--slow must be above 0");
         // Better to fail now than after the run.
         self.write_timeline(&Timeline::default(), &[])
+    }
+
+    /// Call it before any account's key is made.
+    pub fn choose_keys(&self) {
+        if self.long_keys {
+            use_long_keys();
+        }
     }
 
     pub fn keeps_timeline(&self) -> bool {

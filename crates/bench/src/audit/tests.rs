@@ -20,7 +20,7 @@ fn account(index: u32) -> Number {
 }
 
 fn row_key(index: u32, transfer: u128) -> Vec<u8> {
-    account(index).row_key(Uuid::from_u128(transfer)).into()
+    account(index).row_key(Uuid::from_u128(transfer)).to_vec()
 }
 
 impl Bank {
@@ -28,7 +28,8 @@ impl Bank {
     fn new() -> Self {
         fastrand::seed(1);
         let opened = (0..ACCOUNTS.0).map(account);
-        let entries = opened.map(|number| (number.key().into(), number.opening_balance().to_string().into()));
+        let entries =
+            opened.map(|number| (number.key().to_vec(), number.opening_balance().to_string().into()));
         let mut bank = Self { entries: entries.collect(), committed: Sketch::default() };
         bank.transfer(RunTag(1), 1, 10, 11, 5);
         bank.transfer(RUN, 2, 10, 900, 7).into_iter().for_each(|row| bank.committed.insert(row));
@@ -154,5 +155,5 @@ fn a_missing_or_garbled_balance() {
         let expected = format!("missing: 1, from {} on", account(index));
         check(|bank| _ = bank.entries.remove(&account(index).key()[..]), &[&expected]);
     }
-    check(|bank| _ = bank.entries.insert(account(5).key().into(), b"five".into()), &["holds no integer"]);
+    check(|bank| _ = bank.entries.insert(account(5).key().to_vec(), b"five".into()), &["holds no integer"]);
 }

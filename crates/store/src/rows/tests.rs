@@ -28,7 +28,7 @@ fn flip_recent(store: &Store) -> Vec<u8> {
     let mut stored = store.rows.newest().get(Family::Short, KEY, <[u8]>::to_vec).flatten().unwrap();
     let at = stored.windows(3).position(|bytes| bytes == b"100").unwrap();
     stored[at] ^= 8;
-    store.rows.recent.read().write(&[(KEY, Some(&stored))], &[Family::Short.hash(KEY)]);
+    store.rows.recent.read().write(&[((KEY, Some(&stored)), Family::Short.hash(KEY))]);
     stored
 }
 

@@ -18,7 +18,6 @@ pub(crate) use self::held::Held;
 pub(crate) use self::ring::Offset;
 use self::ring::Ring;
 use crate::context::peers::Urgency;
-use crate::format::attempt::{Share, ShortEffect};
 use crate::format::disk::{JournalWork, Met, StoreBatch, StoreEdit, Writes};
 use crate::format::fact::Entries;
 pub(crate) use crate::format::fact::{Durable, Fact};
@@ -75,6 +74,11 @@ enum Patience {
     Long,
     /// It holds nothing that would be missed.
     Idle,
+}
+
+pub(crate) struct Rewrite {
+    pub writes: Writes,
+    former_weight: usize,
 }
 
 #[derive(Default)]
@@ -239,12 +243,16 @@ impl Journal {
         self.total_bytes += bytes as u64;
     }
 
-    /// Adds the writes of a short effect. They count as pending too, since its fact is far smaller than they are.
-    pub fn add_writes(&mut self, effect: &ShortEffect, share: &Share, met: &[Met]) {
-        let writes = self.rewrites(met);
-        let before = writes.weight();
-        effect.add_to(writes, share);
-        let bytes = writes.weight() - before;
+    /// Lends the writes to which those of a short effect are added. No edit may be made until they are back.
+    pub fn begin_rewrite(&mut self) -> Rewrite {
+        let writes = std::mem::take(self.rewrites(&[]));
+        Rewrite { former_weight: writes.weight(), writes }
+    }
+
+    /// The new writes have met these rows. They count as pending too, since their fact is far smaller than they are.
+    pub fn end_rewrite(&mut self, Rewrite { writes, former_weight }: Rewrite, met: &[Met]) {
+        let bytes = writes.weight() - former_weight;
+        *self.rewrites(met) = writes;
         self.count(bytes);
     }
 

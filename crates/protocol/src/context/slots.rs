@@ -34,15 +34,19 @@ pub(crate) use self::outlook::Outlook;
 pub(crate) use self::queue::{Queue, Waiter};
 pub(crate) use self::runnable::Runnable;
 pub(crate) use self::served::Served;
-pub(crate) use self::tables::{Owner, SLOTS_AHEAD, Slots};
+pub(crate) use self::tables::{Owner, Slots};
 use self::tenancy::Tenancy;
-use crate::format::body::{Access, Body};
+use crate::format::body::{Access, Body, Tallies};
 use crate::format::seal::Met;
 use crate::format::trust::timestamp_cache::CachedTimestamp;
-use crate::{Lanes, Limits};
+use crate::{KeyHasher, Lanes, Limits};
 
+/// How far ahead of their use the slots of a long footprint are brought into the processor's cache.
+pub(crate) const SLOTS_AHEAD: usize = 16;
 /// How far ahead of their release slots are brought into the processor's cache.
 const RELEASES_WARMED: usize = 16;
+/// Those of a transfer.
+const USUAL_CELLS: usize = 5;
 /// A table of this many slots is not worth shrinking.
 const SLOTS_FEW: usize = 256;
 
@@ -57,9 +61,11 @@ pub(crate) struct SlotId(u32);
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Table {
+pub(crate) struct Table {
     lane: u8,
     slots: Vec<Slot>,
+    /// For each slot, whether its queue has several waiters. Few have, and a pass that looks for those then reads no other.
+    crowded: Vec<bool>,
     tenancy: Tenancy,
     free: Vec<SlotId>,
     index: index::Index,
@@ -71,7 +77,7 @@ struct Table {
     loads_begun: u32,
     loaded: Loaded,
     /// Only the index depends on it.
-    hasher: crate::KeyHasher,
+    hasher: KeyHasher,
 }
 
 struct Holding {
@@ -127,7 +133,12 @@ impl Slot {
         }
     }
 
+    fn is_of(&self, owner: Tenant, cell: CellView) -> bool {
+        self.cell.view() == cell && self.owner == owner
+    }
+
     /// `None` until it is loaded.
+    #[inline(always)]
     pub fn row(&self) -> Option<Option<&Row>> {
         match &self.content {
             Content::Known(row) => Some(row.as_ref()),
@@ -137,9 +148,9 @@ impl Slot {
     }
 
     /// What a write would replace.
-    #[inline]
+    #[inline(always)]
     pub fn met(&self) -> Met {
-        self.row().map_or(Met::UNKNOWN, |row| Met::of(self.cell.view(), row))
+        if let Some(row) = self.row() { Met::of(self.cell.view(), row) } else { Met::UNKNOWN }
     }
 
     /// `None` unless it is loaded, and is one or is absent.
@@ -181,28 +192,28 @@ impl Slot {
 
 /// Owners.
 impl Table {
-    pub fn new(limits: &Limits, lane: usize, lanes: usize) -> Self {
+    fn new(limits: &Limits, lane: usize, lanes: usize) -> Self {
         let lane = lane as u8;
         Self { lane, tenancy: Tenancy::new(lane), loaded: Loaded::new(limits, lanes), ..Self::default() }
     }
 
-    pub fn enrol(&mut self, range: RangeId) -> Tenant {
+    fn enrol(&mut self, range: RangeId) -> Tenant {
         self.owners.insert(Holding { range, released: CachedTimestamp::default() })
     }
 
     /// Its slots can no longer be found, and go as they are unpinned.
-    pub fn dismiss(&mut self, owner: Tenant) {
+    fn dismiss(&mut self, owner: Tenant) {
         self.owners.remove(owner);
     }
 
     /// Those that have a queue.
-    pub fn within<'a>(&'a self, owner: Tenant, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
+    fn within<'a>(&'a self, owner: Tenant, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
         let slots = (!spans.is_empty()).then(|| self.tenancy.of(owner)).into_iter().flatten();
         slots.map(|id| &self[id]).filter(|slot| !slot.queue.is_empty() && slot.is_in(spans))
     }
 
     /// The store's rows were replaced.
-    pub fn void(&mut self, owner: Tenant) {
+    fn void(&mut self, owner: Tenant) {
         for id in self.tenancy.of(owner).collect::<Vec<_>>() {
             self.set_content(id, Content::Unknown);
             self[id].adds = self[id].adds.wrapping_add(1);
@@ -212,23 +223,26 @@ impl Table {
 
 /// Pins.
 impl Table {
-    pub fn pin(&mut self, owner: Tenant, cell: CellView) -> SlotId {
+    fn pin(&mut self, owner: Tenant, cell: CellView) -> SlotId {
         self.release_stored();
         self.pin_with(owner, hash(&self.hasher, cell), cell, CellView::to_cell)
     }
 
     /// The footprint must have no pins.
-    pub fn pin_body(&mut self, owner: Tenant, body: &Body, footprint: &mut Footprint) {
+    fn pin_body(&mut self, owner: Tenant, body: &Body, footprint: &mut Footprint) {
         if body.has_scans() {
             footprint.spans = body.scans().map(|scan| scan.span).collect();
         }
-        let mut cells = SmallVec::<[_; 8]>::new();
-        body.cells().for_each(|(cell, access)| cells.push((cell, access, self.warm_hash(cell))));
+        let mut cells = Vec::with_capacity(USUAL_CELLS * body.rider_count());
+        for (cell, access) in body.cells() {
+            cells.push((cell, access, self.warm_hash(cell)));
+        }
         let free_before = self.free.len();
         cells.iter().for_each(|_| _ = self.release_stored());
         for &cold in self.free[..free_before].iter().skip(self.free.len().saturating_sub(cells.len())) {
             self.warm_slot(cold);
         }
+        footprint.touches.reserve_exact(cells.len());
         for &(cell, Access { reads, writes }, hash) in &cells {
             let slot = self.pin_with(owner, hash, cell, |cell| body.keep_cell(cell));
             footprint.touches.push(Touch { slot, reads, writes, is_tally: false });
@@ -236,7 +250,7 @@ impl Table {
     }
 
     /// Those of the body's values that have slots, each with the number of its cell. It pins nothing.
-    pub fn find_values(&self, owner: Tenant, body: &Body) -> impl Iterator<Item = (usize, Access, &Slot)> {
+    fn find_values(&self, owner: Tenant, body: &Body) -> impl Iterator<Item = (usize, Access, &Slot)> {
         let mut values = SmallVec::<[_; 4]>::new();
         body.cells().enumerate().for_each(|(number, (cell, access))| {
             if let CellView::Value(key) = cell {
@@ -258,7 +272,7 @@ impl Table {
 
     #[inline(always)]
     fn find_hashed(&self, owner: Tenant, hash: u32, cell: CellView) -> Option<SlotId> {
-        self.index.find(hash, |id| self[id].cell.view() == cell && self[id].owner == owner)
+        self.index.find(hash, |id| self[id].is_of(owner, cell)).ok()
     }
 
     #[inline(always)]
@@ -269,12 +283,12 @@ impl Table {
         cell: CellView<'a>,
         keep: impl FnOnce(CellView<'a>) -> Cell,
     ) -> SlotId {
-        let id = self.find_hashed(owner, hash, cell).unwrap_or_else(|| {
+        let id = self.index.find(hash, |id| self[id].is_of(owner, cell)).unwrap_or_else(|vacancy| {
             let id = self.free.pop().unwrap_or_else(|| self.grow());
             let slot = &mut self.slots[id.index()];
             (slot.cell, slot.hash, slot.owner) = (keep(cell), hash, owner);
             self.tenancy.set(id, owner);
-            self.index.insert(hash, id);
+            self.index.fill(vacancy, hash, id);
             id
         });
         self[id].pins += 1;
@@ -291,11 +305,12 @@ impl Table {
     #[cold]
     fn grow(&mut self) -> SlotId {
         self.slots.push(Slot::free());
+        self.crowded.push(false);
         self.tenancy.grow();
         SlotId::new(self.lane, self.slots.len() as u32 - 1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn unpin(&mut self, id: SlotId) {
         self[id].pins -= 1;
         if self[id].pins == 0 {
@@ -303,6 +318,7 @@ impl Table {
         }
     }
 
+    #[inline(always)]
     fn release(&mut self, id: SlotId) {
         self.set_content(id, Content::Unknown);
         let slot = &mut self.slots[id.index()];
@@ -326,20 +342,70 @@ impl Table {
             let room = 4 * self.tenancy.len().max(SLOTS_FEW);
             self.slots.truncate(self.tenancy.len());
             self.slots.shrink_to(room);
+            self.crowded.truncate(self.tenancy.len());
+            self.crowded.shrink_to(room);
             self.unstored.shrink_to(room);
             self.index.shrink_to(room);
         }
     }
 }
 
+/// Queues.
+impl Table {
+    /// Adds those who become calm by that to `freed`.
+    #[inline(always)]
+    pub fn join_queue(&mut self, id: SlotId, waiter: Waiter, freed: &mut Runnable) {
+        let slot = &mut self.slots[id.index()];
+        slot.queue.insert(waiter);
+        if slot.queue.len() > 1 {
+            self.crowded[id.index()] = true;
+            slot.settle(freed);
+        }
+    }
+
+    /// Adds those whom the attempt has held up to `freed`.
+    pub fn leave_queues(&mut self, footprint: &Footprint, place: Version, freed: &mut Runnable) {
+        for (cell, touch) in footprint.touches.iter().enumerate() {
+            self.warm_ahead(&footprint.touches, cell);
+            let slot = &mut self.slots[touch.slot.index()];
+            slot.queue.remove(place, freed);
+            if !slot.queue.is_empty() {
+                self.crowded[touch.slot.index()] = slot.queue.len() > 1;
+                slot.settle(freed);
+            }
+        }
+    }
+
+    /// Those with which the attempt stands at this place.
+    pub fn tallies_at(&self, footprint: &Footprint, place: Version) -> Tallies {
+        let tally = |touch: &Touch| touch.is_tally.then(|| self[touch.slot].queue.tally_at(place))?;
+        footprint.touches.iter().map(tally).collect()
+    }
+
+    #[inline(always)]
+    pub fn is_crowded(&self, id: SlotId) -> bool {
+        self.crowded[id.index()]
+    }
+
+    /// Call it at each cell in turn, in the first pass over a share that has waited. Its slots have gone cold since.
+    #[inline(always)]
+    fn warm_ahead(&self, touches: &[Touch], cell: usize) {
+        if let Some(later) = touches.get(cell + SLOTS_AHEAD) {
+            warm(&self[later.slot]);
+        }
+    }
+}
+
 /// Timestamps.
 impl Table {
-    pub fn witness(&mut self, touch: &Touch, at: Timestamp) {
-        self[touch.slot].witnessed.raise(CachedTimestamp::new(at, touch.writes));
+    pub fn witness(&mut self, footprint: &Footprint, at: Timestamp) {
+        for touch in &footprint.touches {
+            self[touch.slot].witnessed.raise(CachedTimestamp::new(at, touch.writes));
+        }
     }
 
     /// The highest timestamp witnessed for anything that may conflict with the footprint on one of its cells.
-    pub fn conflicting(&self, owner: Tenant, footprint: &Footprint) -> Timestamp {
+    fn conflicting(&self, owner: Tenant, footprint: &Footprint) -> Timestamp {
         let released = self.owners[owner].released;
         let on_cell = |&Touch { slot, writes, .. }| {
             self[slot].witnessed.conflicting(writes).max(released.conflicting(writes))
@@ -351,9 +417,11 @@ impl Table {
 /// Writes.
 impl Table {
     /// Takes a write that is in the journal at `position`.
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, id: SlotId, row: Option<Row>, is_add: bool, position: Position) {
-        row.iter().for_each(|row| self.loaded.note_written(id, row, position));
+        if let Some(row) = &row {
+            self.loaded.note_written(id, row, position);
+        }
         self.set_content(id, Content::Known(row));
         self[id].adds = self[id].adds.wrapping_add(is_add.into());
         self[id].pins += 1;
@@ -366,7 +434,7 @@ impl Table {
     }
 
     /// Takes away the pin of one write that the store has. Returns false if there is none.
-    #[inline]
+    #[inline(always)]
     fn release_stored(&mut self) -> bool {
         let Some((_, id)) = self.unstored.pop_front_if(|(position, _)| *position <= self.stored) else {
             return false;
@@ -382,7 +450,7 @@ impl Table {
 
     /// The rows of the spans that the store may lack, so that a scan need not wait for a sync while
     /// their writers wait for it. `None` if they take more than the room, and the store had better catch up.
-    pub fn unstored(&self, owner: Tenant, spans: &Spans, mut room: usize) -> Option<Vec<(Key, Option<Row>)>> {
+    fn unstored(&self, owner: Tenant, spans: &Spans, mut room: usize) -> Option<Vec<(Key, Option<Row>)>> {
         let written = self.unstored.iter().rev().take_while(|(position, _)| *position > self.stored);
         let ours = written.filter(|(_, id)| self.tenancy.owner(*id) == owner);
         let copy = |slot: &Slot| {
@@ -393,15 +461,14 @@ impl Table {
     }
 }
 
-#[inline]
-fn hash(hasher: &impl BuildHasher, cell: CellView) -> u32 {
-    // Each write has a price, and the key ends the input, so it needs no length.
+#[inline(always)]
+fn hash(hasher: &KeyHasher, cell: CellView) -> u32 {
+    // The key ends the input, so it needs no length.
     let mut hasher = hasher.build_hasher();
     if let CellView::Outcome(_, uuid) = cell {
-        hasher.write(&uuid.0);
+        uuid.0.as_chunks().0.iter().for_each(|half| hasher.write_u64(u64::from_le_bytes(*half)));
     }
-    hasher.write(cell.key());
-    let hash = hasher.finish();
+    let hash = hasher.hash(cell.key());
     (hash ^ hash >> 32) as u32
 }
 
@@ -421,12 +488,15 @@ impl SlotId {
 
 impl Index<SlotId> for Table {
     type Output = Slot;
+
+    #[inline(always)]
     fn index(&self, id: SlotId) -> &Slot {
         &self.slots[id.index()]
     }
 }
 
 impl IndexMut<SlotId> for Table {
+    #[inline(always)]
     fn index_mut(&mut self, id: SlotId) -> &mut Slot {
         &mut self.slots[id.index()]
     }

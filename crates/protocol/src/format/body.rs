@@ -33,7 +33,7 @@ use tessera_model::{Cell, CellView, Uuid, Value};
 pub use self::bundle::{RIDERS_MAX, Rider};
 pub use self::digest::Digest;
 pub use self::step::Step;
-pub(crate) use self::tally::Tally;
+pub(crate) use self::tally::{Tallies, Tally};
 
 const HEADER_BYTES: usize = 14;
 const WARMED_BYTES_MAX: usize = 1 << 10;
@@ -300,8 +300,12 @@ impl Body {
             read_cell(&mut cells)?;
             keys = keys.checked_add(1)?;
         }
-        self.riders().try_for_each(|rider| rider.check(keys))?;
-        if self.is_bundle() { self.check_table() } else { Some(()) }
+        let (mut riders, mut claims) = (0, 0);
+        for rider in self.riders() {
+            rider.check(keys)?;
+            (riders, claims) = (riders + 1, claims + usize::from(rider.has_claim()));
+        }
+        if self.is_bundle() { self.check_table(riders, claims) } else { Some(()) }
     }
 }
 

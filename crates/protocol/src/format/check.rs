@@ -8,7 +8,7 @@ use tessera_model::{Cell, Row, Verdict};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::list::{Checklist, NarrowChecklist};
-use crate::format::attempt::{Part, Share, ShortEffect};
+use crate::format::attempt::{Part, Ruling, Share, ShortEffect};
 use crate::format::results::Results;
 use crate::format::updates::Update;
 
@@ -42,28 +42,42 @@ impl From<NarrowCheck> for Check {
     }
 }
 
-impl Check {
-    /// What the journal alone shows. A read-only attempt has nothing there, since a withdrawal changes its ruling (Q6).
-    pub(crate) fn of_effect(share: &Share, effect: &ShortEffect) -> Self {
-        if share.read_only {
-            return Self::default();
-        }
-        let rulings = (0..share.body.rider_count()).map(|rider| match effect.ruling.of(rider) {
+/// Of an effect's ruling and its updates so far. A read-only attempt has none, since a withdrawal changes its ruling (Q6).
+pub(crate) struct EffectHash(Option<Fingerprint>);
+
+impl EffectHash {
+    pub fn new(share: &Share, ruling: &Ruling) -> Self {
+        let rulings = (0..share.body.rider_count()).map(|rider| match ruling.of(rider) {
             Ok(Verdict::Committed) => 0,
             Ok(Verdict::GuardFailed(index)) => 1 << 16 | u64::from(index),
             Ok(Verdict::OperationFailed(index)) => 2 << 16 | u64::from(index),
             Ok(Verdict::Cancelled) => 3 << 16,
             Err(_) => 4 << 16,
         });
-        let mut hash = rulings.fold(Fingerprint::default(), Fingerprint::with_number);
-        for Update { cell, value, delta, .. } in effect.updates.iter(&share.body) {
-            hash = hash.with_number(cell.into());
-            hash = match (delta, value) {
-                (Some(delta), _) => hash.with_number(delta.cast_unsigned()),
-                (None, Some(value)) => hash.with_bytes(value),
-                (None, None) => hash,
-            };
-        }
+        Self((!share.read_only).then(|| rulings.fold(Fingerprint::default(), Fingerprint::with_number)))
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, Update { cell, value, delta, .. }: Update) {
+        let Some(hash) = &mut self.0 else { return };
+        let numbered = hash.with_number(cell.into());
+        *hash = match (delta, value) {
+            (Some(delta), _) => numbered.with_number(delta.cast_unsigned()),
+            (None, Some(value)) => numbered.with_bytes(value),
+            (None, None) => numbered,
+        };
+    }
+
+    pub fn finish(self) -> u64 {
+        self.0.map_or(0, Fingerprint::finish)
+    }
+}
+
+impl Check {
+    /// What the journal alone shows.
+    pub(crate) fn of_effect(share: &Share, effect: &ShortEffect) -> Self {
+        let mut hash = EffectHash::new(share, &effect.ruling);
+        effect.updates.iter(&share.body).for_each(|update| hash.add(update));
         Self { effect: hash.finish(), ..Self::default() }
     }
 

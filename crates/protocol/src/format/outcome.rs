@@ -29,14 +29,22 @@ struct Suffix {
 
 impl OutcomeRow {
     pub fn encode<'a>(&self, version: Option<Version>, buffer: &'a mut [u8; BYTES_MAX]) -> &'a [u8] {
-        let encoded = match version {
+        // The digest's bytes are those of postcard, which would take them one by one.
+        let mut length = 1;
+        buffer[0] = self.digest.is_some().into();
+        if let Some(digest) = self.digest.as_ref().map(Digest::bytes) {
+            buffer[1..][..digest.len()].copy_from_slice(digest);
+            length += digest.len();
+        }
+        let rest = match version {
             Some(Version { at, attempt: AttemptId { time, coordinator, incarnation } }) => {
                 let suffix = Suffix { at, lag: at.0.wrapping_sub(time.0), coordinator, incarnation };
-                postcard::to_slice(&(self, suffix), buffer)
+                postcard::to_slice(&(self.outcome, suffix), &mut buffer[length..])
             }
-            None => postcard::to_slice(self, buffer),
+            None => postcard::to_slice(&self.outcome, &mut buffer[length..]),
         };
-        encoded.expect("an outcome row is short")
+        length += rest.expect("an outcome row is short").len();
+        &buffer[..length]
     }
 }
 

@@ -1,17 +1,14 @@
 //! New contents for some cells of a body, as bytes. A value that the body has is referred to, and not repeated.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
-use tessera_model::codec::{Reader, spell_number, spell_signed};
-use tessera_model::{Row, Version};
+use tessera_model::codec::{Reader, put_number, put_signed};
+use tessera_model::{CellView, Row, Version};
 
 use crate::Body;
-use crate::format::writes;
-
-/// Room for those of a transfer that nothing has passed. Every record has this twice, and counts it against the node's memory.
-const USUAL_BYTES: usize = 96;
+use crate::format::writes::{Write, Writes};
 
 /// Each is the number of a cell, one of these, and what that says.
 const DELETED: u8 = 0;
@@ -37,18 +34,18 @@ pub(crate) struct Update<'a> {
 
 /// In the order of the riders, and of each one's first use of its cells.
 #[derive(Clone, Default)]
-pub(crate) struct Updates(SmallVec<[u8; USUAL_BYTES]>);
+pub(crate) struct Updates(Vec<u8>);
 
 impl Updates {
     #[inline]
     pub(crate) fn begin_rider(&mut self, rider: usize) {
         if rider > 0 {
-            self.begin(0, NEXT_RIDER, []);
+            self.0.extend_from_slice(&[0, NEXT_RIDER]);
         }
     }
 
     pub(crate) fn with_capacity(bytes: usize) -> Self {
-        Self(SmallVec::with_capacity(bytes))
+        Self(Vec::with_capacity(bytes))
     }
 
     pub(crate) fn delete(&mut self, cell: u16) {
@@ -66,15 +63,16 @@ impl Updates {
         self.0.extend_from_slice(value);
     }
 
-    /// The row is what a tally of this version has made of the cell.
-    #[inline]
-    pub(crate) fn add(&mut self, cell: u16, delta: i64, version: Version, row: &Row) {
-        let is_passed = row.version != version;
-        self.begin(cell, if is_passed { PASSED } else { ADDED }, [row.value.len()]);
-        self.0.extend_from_slice(&row.value);
-        spell_signed(|byte| self.0.push(byte), delta);
-        if is_passed {
-            self.0.extend_from_slice(&row.version.to_bytes());
+    /// A tally has come to this sum, in a row that may keep a later version.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, cell: u16, delta: i64, sum: i64, passer: Option<Version>) {
+        let mut buffer = itoa::Buffer::new();
+        let digits = buffer.format(sum).as_bytes();
+        self.begin(cell, if passer.is_some() { PASSED } else { ADDED }, [digits.len()]);
+        self.0.extend_from_slice(digits);
+        put_signed(&mut self.0, delta);
+        if let Some(passer) = passer {
+            self.0.extend_from_slice(&passer.to_bytes());
         }
     }
 
@@ -87,35 +85,39 @@ impl Updates {
     ) {
         let (mut anew, mut unread) = (Self::with_capacity(self.0.len()), self.iter(body));
         // What the earlier riders have made of each cell.
-        let mut sums = Vec::<Option<Row>>::new();
+        let mut sums = vec![None; if body.is_bundle() { 4 * body.rider_count() } else { 0 }];
+        let mut unchanged = unread.rest.0;
         loop {
-            let start = unread.rest.0;
             unread.find_rider();
-            unread.read_since(start).iter().for_each(|&byte| anew.0.push(byte));
-            let start = unread.rest.0;
-            let Some(Update { rider, cell, delta, .. }) = unread.next() else { break };
-            let (version, index) = (version.of_rider(rider), usize::from(cell));
-            let before = || sums.get(index).and_then(Option::as_ref).map(Some).or_else(|| row(cell));
-            match delta.and_then(|delta| Some((delta, writes::sum(before()?, delta, version)?))) {
-                Some((delta, sum)) => {
-                    anew.add(cell, delta, version, &sum);
-                    if body.is_bundle() {
-                        sums.resize(sums.len().max(index + 1), None);
-                        sums[index] = Some(sum);
-                    }
-                }
-                None => anew.0.extend_from_slice(unread.read_since(start)),
+            let (before, Some(Update { rider, cell, delta, .. })) =
+                (unread.read_since(unchanged), unread.next())
+            else {
+                break;
+            };
+            let (Some(delta), index) = (delta, usize::from(cell)) else { continue };
+            let Some(row) = row(cell) else { continue };
+            let stored = || row.map_or(Some(0), |row| row.value.integer());
+            let former = sums.get(index).copied().flatten().or_else(stored);
+            let Some(sum) = former.and_then(|former: i64| former.checked_add(delta)) else { continue };
+            let passer = row.map(|row| row.version).filter(|stored| *stored > version.of_rider(rider));
+            anew.0.extend_from_slice(before);
+            anew.add(cell, delta, sum, passer);
+            unchanged = unread.rest.0;
+            if body.is_bundle() {
+                sums.resize(sums.len().max(index + 1), None);
+                sums[index] = Some(sum);
             }
         }
+        anew.0.extend_from_slice(unchanged);
         *self = anew;
     }
 
     #[inline(always)]
     fn begin<const N: usize>(&mut self, cell: u16, kind: u8, numbers: [usize; N]) {
-        spell_number(|byte| self.0.push(byte), cell.into());
+        put_number(&mut self.0, cell.into());
         self.0.push(kind);
         for number in numbers {
-            spell_number(|byte| self.0.push(byte), number as u64);
+            put_number(&mut self.0, number as u64);
         }
     }
 
@@ -132,17 +134,35 @@ impl Updates {
         Unread { rest: Reader(&self.0), body, rider: 0 }
     }
 
-    /// Moves the updates of the next rider here, or drops them.
+    /// Adds those that the other got between two of its [weights](Self::weight).
     #[inline]
-    pub(crate) fn take_rider(&mut self, from: &mut Unread, keeps: bool) {
-        let start = from.rest.0;
-        while !matches!(from.rest.0, [] | [0, NEXT_RIDER, ..]) {
-            from.next();
+    pub(crate) fn extend_from(&mut self, other: &Self, weights: Range<usize>) {
+        self.0.extend_from_slice(&other.0[weights]);
+    }
+}
+
+/// Turns the updates of one share into writes.
+pub(crate) struct UpdateWriter<'a> {
+    writes: &'a mut Writes,
+    first: Version,
+    /// The rider whose version was begun last.
+    rider: usize,
+}
+
+impl<'a> UpdateWriter<'a> {
+    /// The version is the first rider's.
+    pub fn new(writes: &'a mut Writes, first: Version) -> Self {
+        writes.begin(first);
+        Self { writes, first, rider: 0 }
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, cell: CellView, Update { rider, value, delta, passer, .. }: Update) {
+        let version = self.first.of_rider(rider);
+        if std::mem::replace(&mut self.rider, rider) != rider {
+            self.writes.begin(version);
         }
-        if keeps && !start.is_empty() {
-            self.0.extend_from_slice(from.read_since(start));
-        }
-        from.rest.array::<2>();
+        self.writes.push(version, Write { version: passer.unwrap_or(version), cell, value, delta });
     }
 }
 

@@ -17,10 +17,20 @@ pub(super) struct Index {
     taken: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Entry {
     hash: u32,
     slot: SlotId,
+}
+
+/// Where a slot that was not found belongs.
+pub(super) struct Vacancy(usize);
+
+impl Entry {
+    #[inline(always)]
+    fn is_empty(self) -> bool {
+        self.slot == EMPTY.slot
+    }
 }
 
 impl Default for Index {
@@ -36,14 +46,18 @@ impl Index {
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u32, is_it: impl Fn(SlotId) -> bool) -> Option<SlotId> {
-        let place = self.probe(hash, |entry| entry == EMPTY || entry.hash == hash && is_it(entry.slot));
-        Some(self.places[place].slot).filter(|&slot| slot != EMPTY.slot)
+    pub fn find(&self, hash: u32, is_it: impl Fn(SlotId) -> bool) -> Result<SlotId, Vacancy> {
+        let place = self.probe(hash, |entry| entry.is_empty() || entry.hash == hash && is_it(entry.slot));
+        if self.places[place].is_empty() { Err(Vacancy(place)) } else { Ok(self.places[place].slot) }
     }
 
-    #[inline]
-    pub fn insert(&mut self, hash: u32, slot: SlotId) {
-        let place = self.probe(hash, |entry| entry == EMPTY);
+    fn insert(&mut self, hash: u32, slot: SlotId) {
+        self.fill(Vacancy(self.probe(hash, Entry::is_empty)), hash, slot);
+    }
+
+    /// Nothing may have been added or removed since the vacancy was found.
+    #[inline(always)]
+    pub fn fill(&mut self, Vacancy(place): Vacancy, hash: u32, slot: SlotId) {
         self.places[place] = Entry { hash, slot };
         self.taken += 1;
         if self.taken > self.places.len() / 2 {
@@ -54,10 +68,10 @@ impl Index {
     /// The slot must be there.
     #[inline]
     pub fn remove(&mut self, hash: u32, slot: SlotId) {
-        let mut gap = self.probe(hash, |entry| entry.slot == slot || entry == EMPTY);
-        assert!(self.places[gap] != EMPTY, "every slot is indexed");
+        let mut gap = self.probe(hash, |entry| entry.slot == slot || entry.is_empty());
+        assert!(!self.places[gap].is_empty(), "every slot is indexed");
         let mut next = self.wrap(gap + 1);
-        while self.places[next] != EMPTY {
+        while !self.places[next].is_empty() {
             let distance_from = |place: usize| self.wrap(next.wrapping_sub(place));
             if distance_from(self.places[next].hash as usize) >= distance_from(gap) {
                 (self.places[gap], gap) = (self.places[next], next);
@@ -82,12 +96,12 @@ impl Index {
         former
             .places
             .into_iter()
-            .filter(|&entry| entry != EMPTY)
+            .filter(|entry| !entry.is_empty())
             .for_each(|entry| self.insert(entry.hash, entry.slot));
     }
 
     /// The first place, from the hash's own on, whose entry passes the test.
-    #[inline]
+    #[inline(always)]
     fn probe(&self, hash: u32, test: impl Fn(Entry) -> bool) -> usize {
         let mut place = self.wrap(hash as usize);
         while !test(self.places[place]) {
@@ -116,7 +130,7 @@ mod tests {
         for round in 0..20_000 {
             let slot = random.u32(..200);
             let (is_there, is_wanted) = (model.contains(&slot), random.u32(..8) < round / 500 % 8);
-            assert_eq!(index.find(hash(slot), |other| other.0 == slot).is_some(), is_there);
+            assert_eq!(index.find(hash(slot), |other| other.0 == slot).is_ok(), is_there);
             if is_wanted && !is_there {
                 model.insert(slot);
                 index.insert(hash(slot), SlotId(slot));

@@ -149,7 +149,7 @@ impl Table {
     }
 
     /// Returns whether the content is known, and has it loaded if not.
-    #[inline]
+    #[inline(always)]
     pub fn load(&mut self, reads: &mut Reads, id: SlotId, need: Need) -> bool {
         if let Some(load) = self.begin_load(id, need, need != Need::Ahead) {
             reads.load(load);
@@ -166,11 +166,12 @@ impl Table {
         riders: usize,
         need: Need,
     ) -> bool {
-        let is_loaded = |(cell, touch): (usize, &Touch)| {
-            footprint.ahead_of(cell).into_iter().for_each(|later| warm(&self[later]));
-            !touch.reads || self[touch.slot].row().is_some()
+        let touches = &footprint.touches[..];
+        let is_missing = |(cell, touch): (usize, &Touch)| {
+            self.warm_ahead(touches, cell);
+            touch.reads && self[touch.slot].row().is_none()
         };
-        if footprint.touches.iter().enumerate().map(is_loaded).fold(true, |all, this| all & this) {
+        if !touches.iter().enumerate().any(is_missing) {
             return true;
         }
         let is_few = footprint.read_slots().count() <= FEW_CELLS * riders;
@@ -248,7 +249,7 @@ impl Table {
 
     /// Returns the slot and its range if it was awaited. The store may have left the cell out, a write may have
     /// overtaken the load, or a copy voided it.
-    #[inline]
+    #[inline(always)]
     pub fn on_loaded(&mut self, read: ReadId, loaded: Option<Option<Row>>) -> Option<(RangeId, &mut Slot)> {
         let id = slot_of(read);
         let Content::Loading { read: ours, awaited, again } = self.slots.get(id.index())?.content else {

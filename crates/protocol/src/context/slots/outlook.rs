@@ -12,6 +12,8 @@ pub(crate) struct Outlook<'a> {
     owner: Owner,
     scans: &'a [(Waiter, Spans)],
     footprint: &'a Footprint,
+    /// The attempt stands in the queues of its cells.
+    is_queued: bool,
 }
 
 impl<'a> Outlook<'a> {
@@ -20,16 +22,24 @@ impl<'a> Outlook<'a> {
         owner: Owner,
         scans: &'a [(Waiter, Spans)],
         footprint: &'a Footprint,
+        is_queued: bool,
     ) -> Self {
-        Self { slots, owner, scans, footprint }
+        Self { slots, owner, scans, footprint, is_queued }
     }
 
     /// Each with how the attempt uses it.
     pub fn cells(self) -> impl Iterator<Item = (&'a Slot, Touch)> {
-        self.footprint.touches.iter().enumerate().map(move |(cell, &touch)| {
-            self.slots.warm_ahead(self.footprint, cell);
-            (&self.slots[touch.slot], touch)
-        })
+        let table = self.slots.of(self.footprint);
+        self.footprint.touches.iter().map(move |&touch| (&table[touch.slot], touch))
+    }
+
+    /// Leaves out those on which it can meet no other attempt, which are most of a bundle's.
+    #[inline(always)]
+    pub fn contested_cells(self) -> impl Iterator<Item = (&'a Slot, Touch)> {
+        let (table, are_all) = (self.slots.of(self.footprint), !(self.is_queued && self.scans.is_empty()));
+        let touches =
+            self.footprint.touches.iter().filter(move |touch| table.is_crowded(touch.slot) || are_all);
+        touches.map(move |&touch| (&table[touch.slot], touch))
     }
 
     /// Those within its scans that have a queue.

@@ -88,7 +88,8 @@ impl Queue {
         self.waiters.iter().take(count).map(Waiter::id)
     }
 
-    pub fn insert(&mut self, waiter: Waiter) {
+    #[inline(always)]
+    pub(super) fn insert(&mut self, waiter: Waiter) {
         match self.waiters.last() {
             Some(last) if last.place >= waiter.place => {
                 let index = self.index(waiter.place);
@@ -103,12 +104,17 @@ impl Queue {
     }
 
     /// Takes a waiter out, and adds those whom it held up to `freed`.
-    pub fn remove(&mut self, place: Version, freed: &mut Runnable) {
+    #[inline(always)]
+    pub(super) fn remove(&mut self, place: Version, freed: &mut Runnable) {
         if self.waiters.len() == 1 {
             self.writers = 0;
             self.calm.iter_mut().for_each(|calm| **calm = Calm::NONE);
             return self.waiters.clear();
         }
+        self.remove_among_others(place, freed);
+    }
+
+    fn remove_among_others(&mut self, place: Version, freed: &mut Runnable) {
         let index = self.index(place);
         let left = self.waiters.remove(index);
         self.writers -= usize::from(left.writes);
@@ -172,10 +178,15 @@ impl Queue {
             .is_some_and(|calm| self.waiters.get(calm.count).is_none_or(|next| next.place > place))
     }
 
+    /// That of the waiter at this place.
+    pub fn tally_at(&self, place: Version) -> Option<Tally> {
+        self.waiters.get(self.index(place))?.tally
+    }
+
     /// Whether the waiter at this place could pass the first, once those between them that are not calm have left.
     pub fn could_pass(&self, value: Option<i64>, place: Version) -> bool {
         let front = self.calm_front(value);
-        let own = self.waiters.get(self.index(place)).and_then(|waiter| waiter.tally);
+        let own = self.tally_at(place);
         self.is_calm(value, place) || front.zip(own).is_some_and(|(front, own)| front.with(own).holds(value))
     }
 

@@ -20,6 +20,7 @@ pub(crate) struct Served {
 }
 
 impl Served {
+    #[inline]
     pub fn add(&mut self, at: Timestamp, timing: &Timing) {
         if at > self.halved_at + timing.served_half_life() {
             (self.count, self.halved_at) = (self.count / 2, at);

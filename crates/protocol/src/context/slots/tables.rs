@@ -2,11 +2,10 @@
 
 use std::ops::{Index, IndexMut};
 
-use tessera_model::warm::warm;
 use tessera_model::{CellView, Key, Position, RangeId, Row, Spans, Timestamp};
 
 use super::loading::slot_of;
-use super::{Footprint, Need, Slot, SlotId, Table, Tenant, Touch};
+use super::{Footprint, Need, Slot, SlotId, Table, Tenant};
 use crate::context::Reads;
 use crate::format::body::Access;
 use crate::format::disk::ReadId;
@@ -26,17 +25,6 @@ pub(crate) struct Owner {
 impl Owner {
     pub fn lane(self) -> usize {
         self.lane.into()
-    }
-}
-
-impl Footprint {
-    fn lane(&self) -> Option<usize> {
-        Some(self.touches.first()?.slot.lane())
-    }
-
-    #[inline(always)]
-    pub(super) fn ahead_of(&self, cell: usize) -> Option<SlotId> {
-        Some(self.touches.get(cell + SLOTS_AHEAD)?.slot)
     }
 }
 
@@ -64,6 +52,24 @@ impl Slots {
         self.0[lane].as_mut().expect("a lane uses only its own slots")
     }
 
+    /// For a pass over its slots. After a split or a merge they may lie in another lane than their executor.
+    #[inline(always)]
+    pub fn of(&self, footprint: &Footprint) -> &Table {
+        self.table(self.lane_of(footprint))
+    }
+
+    #[inline(always)]
+    pub fn of_mut(&mut self, footprint: &Footprint) -> &mut Table {
+        self.table_mut(self.lane_of(footprint))
+    }
+
+    /// Any will do for one that has no slots.
+    #[inline(always)]
+    fn lane_of(&self, footprint: &Footprint) -> usize {
+        let any = || self.0.iter().position(Option::is_some).expect("there is a lane");
+        footprint.touches.first().map_or_else(any, |touch| touch.slot.lane())
+    }
+
     /// In the lane that has the fewest.
     pub fn enrol(&mut self, range: RangeId) -> Owner {
         let table =
@@ -87,19 +93,6 @@ impl Slots {
 
     pub fn has_room_to_reload(&self) -> bool {
         self.0.iter().flatten().all(|table| table.has_room_to_reload())
-    }
-}
-
-/// How far ahead of their use the slots of a long footprint are brought into the processor's cache.
-pub(crate) const SLOTS_AHEAD: usize = 16;
-
-impl Slots {
-    /// Call it at each cell in turn, in the first pass over a share that has waited. Its slots have gone cold since.
-    #[inline(always)]
-    pub fn warm_ahead(&self, footprint: &Footprint, cell: usize) {
-        if let Some(later) = footprint.ahead_of(cell) {
-            warm(&self[later]);
-        }
     }
 }
 
@@ -143,11 +136,6 @@ impl Slots {
     }
 
     #[inline]
-    pub fn witness(&mut self, touch: &Touch, at: Timestamp) {
-        self.table_mut(touch.slot.lane()).witness(touch, at);
-    }
-
-    #[inline]
     pub fn write(&mut self, id: SlotId, row: Option<Row>, is_add: bool, position: Position) {
         self.table_mut(id.lane()).write(id, row, is_add, position);
     }
@@ -164,7 +152,7 @@ impl Slots {
         riders: usize,
         need: Need,
     ) -> bool {
-        footprint.lane().is_none_or(|lane| self.table_mut(lane).load_share(reads, footprint, riders, need))
+        self.of_mut(footprint).load_share(reads, footprint, riders, need)
     }
 
     /// The slots must have one owner.
@@ -172,20 +160,27 @@ impl Slots {
         ids.first().is_none_or(|first| self.table_mut(first.lane()).load_all(reads, ids))
     }
 
+    /// `None` unless its queue has several waiters.
+    #[inline(always)]
+    pub fn crowded(&self, id: SlotId) -> Option<&Slot> {
+        let table = self.table(id.lane());
+        table.is_crowded(id).then(|| &table[id])
+    }
+
     pub fn is_loading(&self, id: SlotId) -> bool {
         self.table(id.lane()).is_loading(id)
     }
 
     pub fn read_bytes(&self, footprint: &Footprint) -> usize {
-        footprint.lane().map_or(0, |lane| self.table(lane).read_bytes(footprint))
+        self.of(footprint).read_bytes(footprint)
     }
 
     pub fn lacks_dropped(&self, footprint: &Footprint) -> bool {
-        footprint.lane().is_some_and(|lane| self.table(lane).lacks_dropped(footprint))
+        self.of(footprint).lacks_dropped(footprint)
     }
 
     pub fn drop_excess(&mut self, footprint: &Footprint) {
-        footprint.lane().into_iter().for_each(|lane| self.table_mut(lane).drop_excess(footprint));
+        self.of_mut(footprint).drop_excess(footprint);
     }
 
     #[inline]

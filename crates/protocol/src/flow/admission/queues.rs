@@ -74,17 +74,20 @@ impl Latecomers {
         outlook: Outlook,
         timing: &Timing,
     ) -> Result<(), Option<Key>> {
-        if outlook.scans() == 0 && outlook.cells().all(|(slot, _)| slot.queue.len() == 1) {
+        if outlook.scans() == 0 && outlook.contested_cells().all(|(slot, _)| slot.queue.len() == 1) {
             return Ok(());
         }
         // A trial that cannot be withdrawn would stop all later adds, if one before it were left in doubt.
-        if insists && share.route.len() == 1 && outlook.cells().any(|(slot, _)| slot.queue.has_adds()) {
+        if insists
+            && share.route.len() == 1
+            && outlook.contested_cells().any(|(slot, _)| slot.queue.has_adds())
+        {
             return Err(None);
         }
         let (id, time) = (share.id, share.id.attempt.time);
         let place = Version { at: time, attempt: id.attempt };
         let mut behind_stuck = outlook
-            .cells()
+            .contested_cells()
             .filter(|(slot, touch)| has_stuck_tally(slot, time, touch.writes, insists, timing));
         if behind_stuck.any(|(slot, touch)| !touch.is_tally || !slot.could_pass(place))
             || yields_to_tallies(share)
@@ -98,8 +101,9 @@ impl Latecomers {
             let may_be_calm = slot.row().is_none() && slot.first_tally(true).is_some();
             is_tally && (may_be_calm || slot.is_calm(lately))
         };
-        let mut jammed =
-            outlook.cells().filter(|(slot, touch)| is_jammed(&slot.queue, time, touch.writes, timing));
+        let mut jammed = outlook
+            .contested_cells()
+            .filter(|(slot, touch)| is_jammed(&slot.queue, time, touch.writes, timing));
         if let Some((slot, _)) = jammed.find(|(slot, touch)| !passes(slot, touch.is_tally)) {
             return Err(Some(slot.cell.key().clone()));
         }
@@ -112,7 +116,7 @@ impl Latecomers {
         let old = Version { at: time - timing.chain_age(), ..Version::default() };
         // Among many scans, a burst would make a long chain before any of it was old.
         let old_scan = if outlook.scans() > SCANS_MIN { Version { at: time, ..old } } else { old };
-        let late = outlook.cells().filter(|(_, touch)| touch.writes).find(|&(slot, touch)| {
+        let late = outlook.contested_cells().filter(|(_, touch)| touch.writes).find(|&(slot, touch)| {
             // A busy cell has earned its own room.
             let busy = slot.queue.served.lately(time, timing) > WRITERS_MIN;
             !busy && slot.queue.ahead(old, true).is_some() && !passes(slot, touch.is_tally)

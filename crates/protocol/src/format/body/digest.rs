@@ -18,6 +18,10 @@ impl Digest {
     /// Transactions with premises are tries of one another, however they differ.
     const ANY_TRY: Self = Self([0; 32]);
 
+    pub(crate) fn bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
     pub(super) fn of<'a>(steps: impl Iterator<Item = KeyedStep<'a>>) -> Self {
         use Action::*;
         let mut hash = Context::new(&SHA256);

@@ -54,6 +54,7 @@ impl<'a> Iterator for Steps<'a> {
 }
 
 impl<'a> Step<'a> {
+    #[inline(always)]
     pub(super) fn write(self, buffer: &mut Vec<u8>) {
         use Action::*;
         buffer.push(kind(self.action));

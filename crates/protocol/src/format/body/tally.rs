@@ -26,7 +26,7 @@ impl Tally {
     const NOTHING: Self = Self { low: i64::MIN, high: i64::MAX, debit: 0, credit: 0, needs_row: false };
 
     /// `None` if the step makes the use exact, as do adds that together overflow.
-    #[inline]
+    #[inline(always)]
     fn then(self, action: Action) -> Option<Self> {
         let Self { low, high, debit, credit, .. } = self;
         Some(match action {
@@ -73,36 +73,43 @@ impl Tally {
     }
 }
 
+/// By the numbers of a body's cells. It ends where the rest are exact.
+pub(crate) type Tallies = SmallVec<[Option<Tally>; 6]>;
+
 impl Body {
-    /// By the numbers of the cells. It ends where the rest are exact. A bundle's use is a tally if every rider's is.
-    pub(crate) fn tallies(&self, cells: usize) -> SmallVec<[Option<Tally>; 6]> {
+    /// A bundle's use is a tally if every rider's is.
+    pub(crate) fn tallies(&self, cells: usize) -> Tallies {
         if self.bytes()[0] & traits::TALLIES == 0 {
             return SmallVec::new();
         }
-        let mut tallies: SmallVec<[_; 6]> = smallvec![Some(Tally::NOTHING); cells - self.claim_count()];
-        let take = |tallies: &mut [Option<Tally>], Step { cell, action, .. }| {
-            if let Some(tally) = cell.map(|cell| &mut tallies[usize::from(cell)]) {
-                *tally = tally.and_then(|tally| tally.then(action));
-            }
-        };
+        let mut all: Tallies = smallvec![Some(Tally::NOTHING); cells - self.claim_count()];
+        let tallies = &mut all[..];
         if !self.is_bundle() {
-            self.guards().chain(self.operations()).for_each(|step| take(&mut tallies, step));
-            return tallies;
+            for Step { cell, action, .. } in self.guards().chain(self.operations()) {
+                if let Some(tally) = cell.map(|cell| &mut tallies[usize::from(cell)]) {
+                    *tally = tally.and_then(|tally| tally.then(action));
+                }
+            }
+            return all;
         }
-        let (mut own, mut used) = (tallies.to_vec(), Vec::new());
+        // A rider has so few cells that a search is quicker than a table.
+        let mut own = Vec::<(u16, Tally)>::with_capacity(8);
         for rider in self.riders() {
-            rider.guards().chain(rider.operations()).for_each(|step| {
-                take(&mut own, step);
-                used.extend(step.cell.map(usize::from));
-            });
-            used.sort_unstable();
-            used.dedup();
-            for cell in used.drain(..) {
-                let both = tallies[cell].zip(own[cell].replace(Tally::NOTHING));
-                tallies[cell] = both.and_then(|(earlier, own)| earlier.and(own));
+            for Step { cell, action, .. } in rider.steps() {
+                let Some(cell) = cell else { continue };
+                let earlier = own.iter_mut().find(|(other, _)| *other == cell);
+                match (earlier.as_ref().map_or(Tally::NOTHING, |(_, tally)| *tally).then(action), earlier) {
+                    (None, _) => tallies[usize::from(cell)] = None,
+                    (Some(tally), Some((_, earlier))) => *earlier = tally,
+                    (Some(tally), None) => own.push((cell, tally)),
+                }
+            }
+            while let Some((cell, own)) = own.pop() {
+                let tally = &mut tallies[usize::from(cell)];
+                *tally = tally.and_then(|earlier| earlier.and(own));
             }
         }
-        tallies
+        all
     }
 }
 
@@ -110,7 +117,7 @@ impl Share {
     /// As [`Body::tallies`]. Before version 9, the riders of a bundle over several ranges pass one another only on a row
     /// that exists. Its part shows that, so no other attempt may create the row out of turn.
     #[inline]
-    pub(crate) fn tallies(&self, map: &Map, cells: usize) -> SmallVec<[Option<Tally>; 6]> {
+    pub(crate) fn tallies(&self, map: &Map, cells: usize) -> Tallies {
         let mut tallies = self.body.tallies(cells);
         if self.body.is_bundle()
             && self.route.len() > 1

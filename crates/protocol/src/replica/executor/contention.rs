@@ -8,7 +8,7 @@ impl Executor {
     /// Whether some attempt has to wait for another on one of this attempt's cells.
     pub fn is_contended(&self, context: &Context, execution: &Execution) -> bool {
         let is_scanned = |slot: &Slot| self.scans.iter().any(|(_, spans)| slot.is_in(spans));
-        self.outlook(context, execution).cells().any(|(slot, touch)| {
+        self.outlook(context, execution).contested_cells().any(|(slot, touch)| {
             slot.queue.last_rival().is_some_and(|last| !slot.is_calm(last))
                 || touch.writes && is_scanned(slot)
         }) || execution.has_scans()
@@ -18,7 +18,7 @@ impl Executor {
     pub fn shows_a_tally_stuck(&self, context: &Context, execution: &Execution) -> bool {
         let long_ago = execution.place.map(|place| place.at - context.timing.tally_patience());
         self.outlook(context, execution)
-            .cells()
+            .contested_cells()
             .filter_map(|(slot, _)| slot.first_tally(true))
             .any(|at| Some(at) < long_ago)
     }

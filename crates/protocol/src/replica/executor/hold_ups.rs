@@ -142,14 +142,10 @@ impl Executor {
         // The riders of any other bundle over more ranges all add exactly to one key, and would wait for each other anyway.
         let are_apart = share.route.len() <= 2 || share.route.has_spokes();
         let place = execution.place.filter(|_| are_apart)?;
-        let is_used_by_all = |cell| {
-            share
-                .body
-                .riders()
-                .all(|rider| rider.guards().chain(rider.operations()).any(|step| step.cell == Some(cell)))
-        };
+        let is_used_by_all =
+            |cell| share.body.riders().all(|rider| rider.steps().any(|step| step.cell == Some(cell)));
         (0..).zip(&execution.footprint.touches).find_map(|(cell, touch)| {
-            let slot = &context.slots[touch.slot];
+            let slot = context.slots.crowded(touch.slot)?;
             let is_held_up = slot.queue.may_hold_up(touch.writes, times.clone(), stuck)
                 && !(touch.is_tally && (slot.row().is_none() || slot.is_calm(place)));
             (is_held_up && !is_used_by_all(cell)).then(|| slot.cell.key().clone())

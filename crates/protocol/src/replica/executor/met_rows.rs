@@ -1,6 +1,5 @@
 //! W11: telling the store which rows an attempt has rested on, so that a wrong one breaks its seal.
 
-use smallvec::SmallVec;
 use tessera_model::Cell;
 
 use super::{Execution, Executor};
@@ -25,9 +24,10 @@ impl Executor {
         if share.read_only || !execution.is_queued() || !context.map.version().has_seals() {
             return;
         }
-        let mut is_unchanged =
-            SmallVec::<[bool; 256]>::from_iter(execution.footprint.touches.iter().map(|it| it.reads));
-        effect.updates.iter(&share.body).for_each(|update| is_unchanged[usize::from(update.cell)] = false);
+        let mut is_unchanged = Vec::from_iter(execution.footprint.touches.iter().map(|it| it.reads));
+        for update in effect.updates.iter(&share.body) {
+            is_unchanged[usize::from(update.cell)] = false;
+        }
         let mut rows = Writes::default();
         for (touch, _) in execution.footprint.touches.iter().zip(is_unchanged).filter(|(_, it)| *it) {
             let slot = &context.slots[touch.slot];

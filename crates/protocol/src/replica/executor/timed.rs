@@ -36,7 +36,7 @@ impl Execution {
     fn blocked_cell(&self, context: &Context) -> Option<u8> {
         let place = self.place?;
         (0..NO_CELL).zip(&self.footprint.touches).find_map(|(cell, touch)| {
-            let slot = &context.slots[touch.slot];
+            let slot = context.slots.crowded(touch.slot)?;
             (slot.queue.ahead(place, touch.writes).is_some() && !slot.is_calm(place)).then_some(cell)
         })
     }

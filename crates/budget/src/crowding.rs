@@ -5,17 +5,45 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A thread rests so many times as long as it has waited.
 const REST_RATIO: u32 = 6;
 /// A shutdown waits this out.
 const REST_MAX: Duration = Duration::from_millis(250);
+const GAUGE_PERIOD: Duration = Duration::from_millis(50);
 
 /// For how long this thread has ever been ready to run, and not running. Zero where the kernel does not tell.
 pub fn waited_for_a_core() -> Duration {
+    waits_for_a_core().0
+}
+
+/// With how many times it has then got one.
+fn waits_for_a_core() -> (Duration, u64) {
     let counts = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(counts.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or_default())
+    let count =
+        |index| counts.split_whitespace().nth(index).and_then(|it| it.parse().ok()).unwrap_or_default();
+    (Duration::from_nanos(count(1)), count(2))
+}
+
+/// Measures how crowded the cores of one thread are.
+#[derive(Default)]
+pub struct CoreGauge {
+    read_at: Option<Instant>,
+    waited: Duration,
+    runs: u64,
+}
+
+impl CoreGauge {
+    /// The thread's mean wait for a core since the last reading, if another is due.
+    pub fn read(&mut self, now: Instant) -> Option<Duration> {
+        if self.read_at.is_some_and(|at| now - at < GAUGE_PERIOD) {
+            return None;
+        }
+        let (waited, runs) = waits_for_a_core();
+        let last = std::mem::replace(self, Self { read_at: Some(now), waited, runs });
+        Some(waited.saturating_sub(last.waited).div_f64(runs.saturating_sub(last.runs).max(1) as f64))
+    }
 }
 
 /// For this thread's waits since it last asked.
@@ -29,7 +57,6 @@ pub fn rest() -> Duration {
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::thread;
-    use std::time::Instant;
 
     use super::*;
 

@@ -116,6 +116,20 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
     out.gauge("tessera_requests", "Requests being coordinated.").value(report.requests);
     out.gauge("tessera_requests_waiting", "Requests that wait for room, by what limits them.")
         .by("limit", report.waiting_by_limit().map(|(by, count)| (<&str>::from(by), count)));
+    out.gauge(
+        "tessera_cpu_wait_seconds",
+        "What a hop has lately waited for this node's thread or for a core.",
+    )
+    .value(report.cpu.wait.as_secs_f64());
+    out.gauge("tessera_cpu_full", "Whether that has been long for some seconds.")
+        .value(u8::from(report.cpu.is_full));
+    let spent = || report.cpu.spent.iter().map(|(chore, spent)| (chore, spent.as_secs_f64()));
+    out.counter("tessera_cpu_budget_spent_seconds_total", "Estimated processor time of work that gives way.")
+        .by("work", spent().map(|(chore, seconds)| (<&str>::from(chore), seconds)));
+    out.gauge("tessera_cpu_budget_held_back", "Which of that work has lately had to wait.").by(
+        "work",
+        spent().map(|(chore, _)| (<&str>::from(chore), u8::from(report.cpu.held_back.contains(chore)))),
+    );
     out.gauge("tessera_records", "Attempts that this node's replicas remember.").value(report.records);
     out.gauge("tessera_record_bytes", "Memory that those records hold.").value(report.record_bytes);
 

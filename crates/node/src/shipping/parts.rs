@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessera_archive::{Archive, FoundPart, PartEnd, Sealed, cells_of};
 use tessera_model::{Cell, Span, Version};
 use tessera_protocol::backup::{BaseChunk, BaseRead};
 
 use super::slices::NEVER_RESUMED;
-use super::yielding::Stopwatch;
 use super::{Job, Link, Question, ShippingError};
 use crate::Meter;
 use crate::inbox::Command;
@@ -18,8 +17,6 @@ use crate::inbox::Command;
 const PART_CHUNKS: u64 = 64;
 /// Bases get this part of the rate for copies, which are more urgent.
 const COPY_RATE_PARTS: u64 = 4;
-/// On crowded cores they get this part of that.
-const CROWDED_PARTS: u32 = 4;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 /// Gives up without an error if the node can no longer read the span, or need not. The parts that it has stored stand alone.
@@ -30,15 +27,14 @@ pub(super) fn write_base(
     is_wanted: impl Fn() -> bool,
     stored: impl Fn(FoundPart),
 ) -> Result<(), ShippingError> {
-    let (mut stopwatch, mut allotted) = (Stopwatch::start(), Duration::ZERO);
+    let mut due = Instant::now();
     let mut read = |cursor: &Cell| {
-        let last = stopwatch.read();
-        thread::sleep(last.rest_within(allotted * CROWDED_PARTS).max(allotted.saturating_sub(last.took)));
-        stopwatch = Stopwatch::start();
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        let began = Instant::now();
         let read = BaseRead { span: span.clone(), cursor: Some(cursor.clone()) };
         let chunk =
             is_wanted().then(|| link.ask(|sender| Command::Backup(Question::Rows(read, sender))))???;
-        allotted = time_for(link, &chunk);
+        due = began + time_for(link, &chunk);
         Some(chunk)
     };
     for mut left in cells_of(span) {

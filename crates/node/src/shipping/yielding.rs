@@ -41,7 +41,7 @@ impl Stopwatch {
 
 impl Timing {
     /// The rest after this work, if both together may last so long.
-    pub fn rest_within(self, allowed: Duration) -> Duration {
+    fn rest_within(self, allowed: Duration) -> Duration {
         (self.waited * REST_RATIO).min(allowed.saturating_sub(self.took))
     }
 }

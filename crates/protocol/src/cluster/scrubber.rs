@@ -24,7 +24,7 @@ use self::manners::Manners;
 use crate::cluster::backup::Bases;
 use crate::cluster::comparer::{Asker, Comparer, Manner};
 use crate::context::journal::Fact;
-use crate::context::report::{ComparisonReport, Event};
+use crate::context::report::{Chore, ComparisonReport, Event};
 use crate::context::{Context, Timer};
 use crate::format::attempt::ShareId;
 use crate::format::comparison::within;
@@ -36,6 +36,8 @@ use crate::replica::Replicas;
 use crate::{Comparison, Finding};
 
 const PLANNED_MAX: usize = 256;
+/// What a compared row is charged as.
+const ROW_BYTES: usize = 200;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -53,6 +55,8 @@ pub(crate) struct Scrubber {
     suspect: Option<Key>,
     plan_at: Option<Instant>,
     page_at: Instant,
+    /// When the budget lets the next page begin that somebody waits for.
+    rests_until: Instant,
     /// When it looks again whether a second-hand replica has caught up.
     look_at: Instant,
     under_way: Option<Page>,
@@ -68,7 +72,6 @@ enum Page {
     Planned {
         rest: Span,
         age: Duration,
-        began_at: Instant,
     },
 }
 
@@ -160,7 +163,7 @@ impl Scrubber {
             let manner = self.manners.choose(context, &span);
             if comparer.begin_unasked(context, replicas, Asker::Scrubber, manner, &span) {
                 let rest = Span { start: span.start, ..rest };
-                self.under_way = Some(Page::Planned { rest, age, began_at: context.now() });
+                self.under_way = Some(Page::Planned { rest, age });
                 return;
             }
         }
@@ -187,6 +190,9 @@ impl Scrubber {
             self.under_way = Some(Page::Trial);
             comparer.begin_trial(context, &key);
             return true;
+        }
+        if context.now() < self.rests_until {
+            return false;
         }
         let mut waiting = Vec::from_iter(replicas.unvetted(context).into_iter().map(|rest| (None, rest)));
         waiting.extend(bases.unchecked(context.now()).map(|(chunk, rest)| (Some(chunk), rest.clone())));
@@ -219,7 +225,7 @@ impl Scrubber {
         comparison: &Comparison,
     ) {
         let is_judged = comparison.findings.iter().any(|(_, finding)| *finding != Finding::Unchecked);
-        let dispute = dispute_over(id, comparison);
+        let (dispute, bytes) = (dispute_over(id, comparison), comparison.rows * ROW_BYTES);
         let (event, next_at) = match self.under_way.take().expect("the comparer ends only what was begun") {
             Page::Hot(manner) => {
                 if !is_judged && !manner.insists {
@@ -242,14 +248,20 @@ impl Scrubber {
                 if let Some(Finding::Disputed(key)) = own {
                     self.suspect = Some(key.clone());
                 }
-                (Event::PageCompared, context.now())
+                // Without one of the others, the range needs this replica as a witness.
+                let range = context.map.range_of(&comparison.span.start.home());
+                let may_wait = range.replicas().iter().all(|&node| !context.is_down(node));
+                let longest_rest =
+                    if may_wait { context.timing.longest_chore_wait() } else { Duration::ZERO };
+                self.rests_until = context.spend(Chore::Comparison, bytes, longest_rest);
+                (Event::PageCompared, self.rests_until)
             }
-            Page::Planned { rest, age, began_at } => {
+            Page::Planned { rest, age } => {
                 // One key in doubt must not keep the later ones from being compared.
                 self.planned.extend(rest.without(&comparison.span));
                 self.credit(context, comparison);
-                let pause = context.timing.page_pause(age, context.now() - began_at);
-                self.page_at = context.now() + context.jitter(pause);
+                let rested_at = context.spend(Chore::Comparison, bytes, context.timing.gossip);
+                self.page_at = rested_at.max(context.now() + context.jitter(context.timing.page_pause(age)));
                 (Event::PageCompared, self.page_at)
             }
         };

@@ -14,6 +14,7 @@ use crate::format::message::{Message, ToShare};
 impl Context {
     pub fn note_wait(&mut self, wait: Duration) {
         self.node.lag_gauge.note_wait(wait, self.clock.monotonic(), &self.timing);
+        self.gauge_pressure();
         self.node.round_gauge.lapse(self.clock.monotonic(), &mut self.timing);
     }
 

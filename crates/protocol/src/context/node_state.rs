@@ -3,6 +3,7 @@
 use tessera_model::{Instant, NodeId, RangeId};
 
 use super::Context;
+use super::cpu_budget::CpuBudget;
 use super::quotas::Quotas;
 use crate::context::gauges::{LagGauge, RoundGauge};
 use crate::context::peers::Links;
@@ -28,6 +29,7 @@ pub(crate) struct NodeState {
     pub stranded: Vec<(RangeId, Plight)>,
     pub(super) disturbed_at: Instant,
     pub(super) resumed_at: Instant,
+    pub(super) cpu: CpuBudget,
     pub(super) lag_gauge: LagGauge,
     pub(super) round_gauge: RoundGauge,
 }
@@ -46,6 +48,7 @@ impl NodeState {
             stranded: vec![],
             disturbed_at: now,
             resumed_at: now,
+            cpu: CpuBudget::default(),
             lag_gauge: LagGauge::default(),
             round_gauge: RoundGauge::default(),
         }

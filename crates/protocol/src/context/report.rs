@@ -186,6 +186,7 @@ pub struct Report {
     /// `None` until it has heard a clock of another failure domain.
     pub clock: Option<ClockReport>,
     pub comparison: ComparisonReport,
+    pub cpu: CpuReport,
     pub ranges: Vec<RangeReport>,
 }
 
@@ -208,6 +209,36 @@ pub enum Limit {
     Key,
     /// Calls get no answer at one of its ranges or keys.
     Stall,
+}
+
+/// The kinds of work that get the processor time which short transactions leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, EnumIter, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Chore {
+    /// Of the blocks that a replica has missed.
+    Replay,
+    /// Serving those.
+    Blocks,
+    /// Telling a peer that has come back all that a replica remembers.
+    Summaries,
+    Copy,
+    Comparison,
+    Proof,
+    /// For the archive.
+    Base,
+    /// One that reads much.
+    Scan,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct CpuReport {
+    /// Transactions have waited long for some seconds, so other work gets only its least share.
+    pub is_full: bool,
+    /// What each hop of a transaction has waited here in those seconds.
+    pub wait: Duration,
+    pub held_back: Vec<Chore>,
+    /// What each chore has been charged since the node started.
+    pub spent: Vec<(Chore, Duration)>,
 }
 
 /// How far the periodic comparison of the node's rows has come.

@@ -6,6 +6,7 @@
 mod admission;
 mod attempts;
 mod backup;
+mod chores;
 mod lag;
 mod map;
 mod peers;

@@ -76,7 +76,12 @@ impl Group {
 
     /// The other voters that answer are a quorum.
     pub fn others_suffice(&self, context: &Context) -> bool {
-        self.range.generations().all(|open| open.quorum(|node| node != context.me && !context.is_quiet(node)))
+        self.does_without(context, context.me)
+    }
+
+    /// The same for any holder.
+    pub fn does_without(&self, context: &Context, holder: NodeId) -> bool {
+        self.range.generations().all(|open| open.quorum(|node| node != holder && !context.is_quiet(node)))
     }
 
     /// The other voters that can be counted on, and have this much headroom, are a quorum.

@@ -1,8 +1,11 @@
 //! One proof of some spans, which the store does a part at a time.
 
+use std::time::Duration;
+
 use tessera_model::{Position, RangeId, Span, Spans};
 
 use crate::context::Context;
+use crate::context::report::Chore;
 use crate::format::disk::{ReadId, ReadWork};
 
 /// To drop it is to call it off. One that fails never ends, since its replica is then convicted, and drops it.
@@ -11,12 +14,13 @@ pub(crate) struct Proof {
     /// The store must have this batch first.
     after: Position,
     read: Option<ReadId>,
+    has_begun: bool,
 }
 
 impl Proof {
     /// If it passes, each write up to that batch has met the row that was last written in these spans.
     pub fn of(spans: impl IntoIterator<Item = Span>, after: Position) -> Self {
-        Self { rest: Spans::from_iter(spans).iter().cloned().collect(), after, read: None }
+        Self { rest: Spans::from_iter(spans).iter().cloned().collect(), after, read: None, has_begun: false }
     }
 
     pub fn has_passed(&self) -> bool {
@@ -36,7 +40,10 @@ impl Proof {
             return context.agenda.await_store(range);
         }
         let (id, spans) = (*self.read.insert(ReadId(context.random.u64(..))), self.rest.clone());
-        context.on_node(move |context| context.output.reads.push(ReadWork::Prove { id, spans }));
+        // A range that is halted waits only for proofs of a few keys, which have one part.
+        let longest_wait = if self.has_begun { context.timing.longest_chore_wait() } else { Duration::ZERO };
+        context.read_in_turn(Chore::Proof, ReadWork::Prove { id, spans }, longest_wait);
+        self.has_begun = true;
     }
 
     /// All but the `rest` has added up. Returns whether the read was this proof's.

@@ -9,6 +9,7 @@
 use tessera_model::{Cell, Instant, Position, RangeId, Row, Span, Ticket, Timestamp};
 
 use super::Backup;
+use crate::context::report::Chore;
 use crate::context::{Context, Timer};
 use crate::format::backup::{BaseChunk, BaseRead};
 use crate::format::disk::{ReadId, ReadWork};
@@ -88,7 +89,8 @@ impl Bases {
                     if position <= context.journal.stored() {
                         let BaseRead { span, cursor } = reading.request.clone();
                         let (id, bytes) = (ReadId(context.random.u64(..)), context.limits.chunk_bytes);
-                        context.output.reads.push(ReadWork::Cells { id, span, cursor, bytes });
+                        let read = ReadWork::Cells { id, span, cursor, bytes };
+                        context.read_in_turn(Chore::Base, read, context.timing.longest_chore_wait());
                         reading.stage = Stage::Reading(id);
                     }
                     return true;

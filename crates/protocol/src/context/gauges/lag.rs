@@ -65,6 +65,10 @@ impl LagGauge {
         }
     }
 
+    pub fn mean_wait(&self) -> Duration {
+        self.mean
+    }
+
     pub fn is_busy(&self, timing: &Timing) -> bool {
         self.mean >= timing.busy_wait()
     }

@@ -10,11 +10,6 @@ impl Timing {
         waited.min(self.straggler).max(self.quiet * 2)
     }
 
-    /// How long a node rests after it has listed so many records for a peer. It is some ten times what that takes.
-    pub(crate) fn summary_pause(&self, records: usize) -> Duration {
-        (self.quiet / 8192 * records.min(1 << 16) as u32).min(self.fence)
-    }
-
     /// When a holder that was too quiet to be asked is looked at again.
     pub(crate) fn subscribe_recheck(&self) -> Duration {
         self.quiet

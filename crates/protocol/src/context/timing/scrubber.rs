@@ -15,12 +15,11 @@ impl Timing {
         (self.compare_all / 16).max(Duration::from_micros(1))
     }
 
-    /// The pause after a page whose keys had this age. It halves with each step by which they were past due,
-    /// but stays a multiple of what the page took, so a busy disk or range slows the comparison down.
-    pub(crate) fn page_pause(&self, age: Duration, took: Duration) -> Duration {
+    /// The pause after a page whose keys had this age. It halves with each step by which they were past due.
+    pub(crate) fn page_pause(&self, age: Duration) -> Duration {
         let steps =
             age.saturating_sub(self.comparison_due_age()).as_nanos() / self.comparison_step().as_nanos();
-        (self.gossip / (1 << steps.min(16))).max(took * 8).min(self.gossip)
+        self.gossip / (1 << steps.min(16))
     }
 
     /// How often the hottest keys are compared, and the other rows that come next are chosen.

@@ -13,6 +13,6 @@ mod second_opinions;
 
 pub(crate) use self::conviction::Conviction;
 pub(crate) use self::mark_gate::MarkGate;
-pub(crate) use self::ordered_sums::OrderedSums;
+pub(crate) use self::ordered_sums::{OrderedSums, Place};
 pub(crate) use self::proof::Proof;
 pub(crate) use self::second_opinions::SecondOpinions;

@@ -362,12 +362,31 @@ fn a_proof_of_many_stretches_comes_in_parts_and_leaves_none_out() {
     let planted: Vec<_> =
         (0..ROWS).step_by(100).flat_map(|number| FAMILIES.map(|family| family(number))).collect();
     planted.iter().for_each(|cell| disk.apply(StoreEdit::WriteBack(writes([cell.clone()], &row(2)))));
-    let first = disk.store.read(ReadWork::Prove { id: ReadId(1), spans: vec![Span::data()] }).unwrap();
+    let first = disk
+        .store
+        .read(ReadWork::Prove { id: ReadId(1), spans: vec![Span::data()], longest_key: usize::MAX })
+        .unwrap();
     assert!(matches!(first, Completion::Proved { rest, .. } if !rest.is_empty()));
     let broken = prove_all(&disk.store).unwrap().broken;
     assert_eq!(broken.len() as u64, disk.counts().broken, "each is proved once");
     let alone = |cell: &Cell| prove(&disk.store, vec![Span::only(&cell.listed())]).unwrap().broken;
     assert!(planted.iter().all(|cell| matches!(&alone(cell)[..], [span] if broken.contains(span))));
+}
+
+#[test]
+fn a_proof_of_short_keys_leaves_out_only_the_long_ones() {
+    let disk = Disk::new();
+    let planted = [FAMILIES[0](700), FAMILIES[1](700)];
+    disk.apply(StoreEdit::WriteBack(writes(planted.clone(), &row(2))));
+    for (index, cell) in planted.iter().enumerate() {
+        let (mut spans, longest_key) = (vec![Span::data()], cell.key().len());
+        while !spans.is_empty() {
+            let done = disk.store.read(ReadWork::Prove { id: ReadId(1), spans, longest_key }).unwrap();
+            let Completion::Proved { rest, .. } = done else { unreachable!() };
+            spans = rest;
+        }
+        assert_eq!(disk.counts().broken, index as u64 + 1);
+    }
 }
 
 /// Their suffixes begin with more bytes than a stretch has runs for, through drains, cuts, joins and restarts.

@@ -139,7 +139,8 @@ pub enum ReadWork {
     Survey { spans: Vec<Span>, halve_above: u64 },
     /// Add up the stretches that overlap these spans of values and [listings](Span::listing): at least one, and as many as
     /// take a moment. One that has no seal yet, or has lost rows, passes. Ends in [`Completion::Proved`].
-    Prove { id: ReadId, spans: Vec<Span> },
+    /// Stretches that can hold only longer keys than `longest_key` may be left out.
+    Prove { id: ReadId, spans: Vec<Span>, longest_key: usize },
 }
 
 #[derive(Debug)]

@@ -39,6 +39,10 @@ impl<T: Copy + Ord> Stretches<T> {
         })
     }
 
+    pub fn most(&self) -> Option<T> {
+        self.0.iter().map(|(.., noted)| *noted).max()
+    }
+
     pub fn at(&self, key: &[u8]) -> Option<T> {
         let key = cut(key);
         let (first, _, noted) = self.0.get(self.0.partition_point(|(_, last, _)| **last < *key))?;

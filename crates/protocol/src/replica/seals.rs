@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tessera_model::{Cell, NodeId, Span, Timestamp, Version};
+use tessera_model::{Cell, NodeId, Span, Timestamp};
 
 use super::Replica;
 use crate::context::journal::Fact;
@@ -14,11 +14,7 @@ use crate::format::disk::ReadId;
 use crate::format::floor::Floors;
 use crate::format::message::{Opinion, ToRange};
 use crate::format::stretches::Stretches;
-use crate::verify::{Conviction, Proof, SecondOpinions};
-
-fn place(id: ShareId, at: Timestamp) -> Version {
-    Version { at, attempt: id.attempt }
-}
+use crate::verify::{Conviction, Place, Proof, SecondOpinions};
 
 /// W11: the sums that must be proved before they leave.
 impl Replica {
@@ -40,12 +36,12 @@ impl Replica {
         };
         let until = records.unfinished().filter(is_awaited).map(|id| id.attempt.time).min();
         let hashes: Arc<[_]> = executor.sums.hash_until(until.unwrap_or(Timestamp::MAX)).into();
-        // An heir has its leaver's rows, so neither may second the other (W5, W6).
-        let mut sets = self.group.range.generations().flat_map(|open| &open.sets);
-        let stays =
-            sets.all(|set| set.contains(&context.me)) && self.group.range.destination().contains(&context.me);
-        if !hashes.is_empty() && stays && !self.is_secondhand() && self.has_sound_rows(context) {
-            for node in self.group.others(context) {
+        if !hashes.is_empty() && !self.is_secondhand() && self.has_sound_rows(context) {
+            // An heir has its leaver's rows, so neither may second the other (W5).
+            let movement = self.group.range.movement.as_ref();
+            let moves = |node| movement.is_some_and(|it| it.from == Some(node) || it.to == Some(node));
+            let me = context.me;
+            for node in self.group.others(context).into_iter().filter(|&node| !(moves(me) && moves(node))) {
                 let message = self.group.address(ToRange::Sums(hashes.clone()));
                 context.send_when_synced(Urgency::Later, node, message);
             }
@@ -59,8 +55,13 @@ impl Replica {
         }
         let Self { mark_gate, checker, records, executor, .. } = self;
         let remembered = |times: Range<Timestamp>| {
-            let is_due = |id: ShareId, at| times.contains(&at) && !executor.sums.are_seconded(place(id, at));
-            checker.unchecked_sums(context, records, is_due)
+            let mut keys = Stretches::default();
+            for (id, at) in checker.unchecked(records) {
+                if times.contains(&at) && !executor.sums.are_seconded(Place::of(id, at)) {
+                    records.view_tallied(&context.journal, id, |key| keys.add(key, key.len()));
+                }
+            }
+            keys
         };
         mark_gate.limit(resolved, executor.last_edit(), &executor.sums, remembered)
     }
@@ -89,11 +90,11 @@ impl Replica {
         let since = mark_gate.open_until();
         let mut waits = false;
         for (id, at) in checker.unchecked(records) {
-            if at >= since && goes(id) && !executor.sums.are_seconded(place(id, at)) {
+            if at >= since && goes(id) && !executor.sums.are_seconded(Place::of(id, at)) {
                 let mut keys = Stretches::default();
-                records.note_tallied(&context.journal, id, &mut keys);
+                records.view_tallied(&context.journal, id, |key| keys.add(key, key.len()));
                 waits |= !keys.is_empty();
-                mark_gate.note_forgotten(place(id, at), keys);
+                mark_gate.note_forgotten(Place::of(id, at), keys);
             }
         }
         waits
@@ -117,6 +118,7 @@ impl Replica {
     pub(super) fn inherit_seals(&mut self, context: &Context, former: &mut Replica) {
         former.note_unchecked_sums(context, |_| true);
         self.mark_gate.inherit(&former.mark_gate, &self.group.range.span);
+        self.executor.sums.inherit(&former.executor.sums);
         self.conviction.add(context.now(), self.own_part_of(former.conviction.broken()));
     }
 }

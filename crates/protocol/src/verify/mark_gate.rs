@@ -5,30 +5,33 @@
 
 use std::ops::Range;
 
-use tessera_model::{Position, Span, Timestamp, Version};
+use tessera_model::{Position, Span, Timestamp};
 
-use super::{OrderedSums, Proof};
+use super::{OrderedSums, Place, Proof};
 use crate::format::stretches::Stretches;
+
+/// Each with the length of its longest.
+type Keys = Stretches<usize>;
 
 #[derive(Default)]
 pub(crate) struct MarkGate {
     /// The sums of all earlier writes are compared or proved.
     open_until: Timestamp,
     /// The keys of unchecked sums whose attempts are forgotten, and that no proof has been begun for.
-    forgotten: Stretches<()>,
+    forgotten: Keys,
     /// The same for each attempt whose sums a fellow may yet second, since floors go by ids and hashes by timestamps.
-    awaited: Vec<(Version, Stretches<()>)>,
+    awaited: Vec<(Place, Keys)>,
     pending: Option<Pending>,
 }
 
 struct Pending {
     until: Timestamp,
-    keys: Stretches<()>,
+    keys: Keys,
     proof: Proof,
 }
 
 impl MarkGate {
-    pub fn restored(unproved: Stretches<()>) -> Self {
+    pub fn restored(unproved: Keys) -> Self {
         Self { forgotten: unproved, ..Self::default() }
     }
 
@@ -43,14 +46,15 @@ impl MarkGate {
         resolved: Timestamp,
         last_edit: Position,
         sums: &OrderedSums,
-        remembered: impl FnOnce(Range<Timestamp>) -> Stretches<()>,
+        remembered: impl FnOnce(Range<Timestamp>) -> Keys,
     ) -> Timestamp {
         self.take_passed();
         if self.pending.is_none() && resolved > self.open_until {
             self.hear_no_more_before(resolved, sums);
             let mut keys = remembered(self.open_until..resolved);
             keys.join(&std::mem::take(&mut self.forgotten));
-            self.pending = Some(Pending { until: resolved, proof: Proof::of(keys.spans(), last_edit), keys });
+            let proof = Proof::of(keys.spans(), last_edit).up_to(keys.most().unwrap_or_default());
+            self.pending = Some(Pending { until: resolved, proof, keys });
             self.take_passed();
         }
         resolved.min(self.open_until)
@@ -67,7 +71,7 @@ impl MarkGate {
         self.open_until = self.open_until.max(resolved);
     }
 
-    pub fn note_forgotten(&mut self, place: Version, keys: Stretches<()>) {
+    pub fn note_forgotten(&mut self, place: Place, keys: Keys) {
         self.awaited.push((place, keys));
     }
 
@@ -80,7 +84,7 @@ impl MarkGate {
     }
 
     /// What a restart or a successor must still prove, beside the attempts that it remembers.
-    pub fn unproved(&self) -> Stretches<()> {
+    pub fn unproved(&self) -> Keys {
         let mut keys = self.forgotten.clone();
         self.awaited.iter().for_each(|(_, more)| keys.join(more));
         self.pending.iter().for_each(|pending| keys.join(&pending.keys));
@@ -88,8 +92,11 @@ impl MarkGate {
     }
 
     pub fn inherit(&mut self, former: &Self, span: &Span) {
-        self.forgotten.join(&former.unproved());
+        self.forgotten.join(&former.forgotten);
+        former.pending.iter().for_each(|pending| self.forgotten.join(&pending.keys));
+        self.awaited.extend_from_slice(&former.awaited);
         self.forgotten.confine(span);
+        self.awaited.iter_mut().for_each(|(_, keys)| keys.confine(span));
     }
 
     /// Its proof has failed, or was of other rows. The next mark begins another.
@@ -114,9 +121,9 @@ impl MarkGate {
 mod tests {
     use super::*;
 
-    fn key(key: &str) -> Stretches<()> {
+    fn key(key: &str) -> Keys {
         let mut keys = Stretches::default();
-        keys.add(key.as_bytes(), ());
+        keys.add(key.as_bytes(), key.len());
         keys
     }
 
@@ -124,7 +131,7 @@ mod tests {
     fn only_unchecked_sums_hold_a_mark_back_and_none_is_lost_with_its_proof() {
         let (mut gate, edit, sums) = (MarkGate::default(), Position(1), &OrderedSums::default());
         assert_eq!(gate.limit(Timestamp(5), edit, sums, |_| Stretches::default()), Timestamp(5));
-        gate.note_forgotten(Version { at: Timestamp(6), ..Version::default() }, key("a"));
+        gate.note_forgotten(Place::default(), key("a"));
         assert_eq!(gate.limit(Timestamp(7), edit, sums, |_| key("b")), Timestamp(5));
         gate.call_off();
         assert_eq!(gate.limit(Timestamp(9), edit, sums, |_| Stretches::default()), Timestamp(5));

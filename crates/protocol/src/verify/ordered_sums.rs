@@ -6,31 +6,47 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_model::{Timestamp, Value, Version};
+use tessera_model::{AttemptId, GenerationId, Timestamp, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::format::attempt::ShareId;
 
 /// A replica that forgets nothing keeps no more of its fellows' hashes.
 const HEARD_MAX: usize = 1 << 16;
+
+/// Of a share, in the order of attempts. A replica whose range splits or merges can have two shares of one attempt.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub at: Timestamp,
+    attempt: AttemptId,
+    generation: GenerationId,
+}
+
+impl Place {
+    pub fn of(ShareId { generation, attempt }: ShareId, at: Timestamp) -> Self {
+        Self { at, attempt, generation }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct OrderedSums {
     /// Those that are not hashed yet. Each key's are in the order that their sums stand for.
     adds: Vec<Add>,
-    /// By the attempt's place.
-    ours: BTreeMap<Version, u64>,
+    ours: BTreeMap<Place, u64>,
     heard: BTreeSet<(Timestamp, u64)>,
 }
 
+#[derive(Clone, Copy)]
 struct Add {
     key: u64,
-    place: Version,
+    place: Place,
     delta: i64,
     sum: i64,
 }
 
 impl OrderedSums {
     /// Call it for all of an attempt's tallies or for none, as they are applied.
-    pub fn note(&mut self, key: &[u8], place: Version, delta: i64, sum: Option<&Value>) {
+    pub fn note(&mut self, key: &[u8], place: Place, delta: i64, sum: Option<&Value>) {
         let sum = sum.and_then(Value::integer).unwrap_or_default();
         self.adds.push(Add { key: xxh3_64(key), place, delta, sum });
     }
@@ -44,9 +60,11 @@ impl OrderedSums {
     pub fn hash_until(&mut self, until: Timestamp) -> Vec<(Timestamp, u64)> {
         self.adds.sort_by_key(|add| add.key);
         self.adds.chunk_by_mut(|one, other| one.key == other.key).for_each(put_in_order);
-        let mut hashes = BTreeMap::<Version, u64>::new();
+        let mut hashes = BTreeMap::<Place, u64>::new();
         for Add { key, place, sum, .. } in self.adds.extract_if(.., |add| add.place.at < until) {
-            let hash = hashes.entry(place).or_insert_with(|| xxh3_64(&place.to_bytes()));
+            let hash = hashes
+                .entry(place)
+                .or_insert_with(|| xxh3_64_with_seed(&place.attempt.to_bytes(), place.generation.0));
             *hash = hash.wrapping_add(xxh3_64_with_seed(&sum.to_le_bytes(), key));
         }
         let news = hashes.iter().map(|(place, &hash)| (place.at, hash)).collect();
@@ -55,16 +73,23 @@ impl OrderedSums {
     }
 
     pub fn hear(&mut self, hashes: &[(Timestamp, u64)]) {
-        self.heard.extend(hashes.iter().take(HEARD_MAX - self.heard.len()));
+        self.heard.extend(hashes.iter().take(HEARD_MAX.saturating_sub(self.heard.len())));
     }
 
     /// Whether a fellow has the same sums for the attempt at this place.
-    pub fn are_seconded(&self, place: Version) -> bool {
+    pub fn are_seconded(&self, place: Place) -> bool {
         self.ours.get(&place).is_some_and(|&hash| self.heard.contains(&(place.at, hash)))
     }
 
+    /// For a split or a merge.
+    pub fn inherit(&mut self, former: &Self) {
+        self.adds.extend(&former.adds);
+        self.ours.extend(&former.ours);
+        self.heard.extend(&former.heard);
+    }
+
     pub fn forget_before(&mut self, at: Timestamp) {
-        self.ours = self.ours.split_off(&Version { at, ..Version::default() });
+        self.ours = self.ours.split_off(&Place { at, ..Place::default() });
         self.heard = self.heard.split_off(&(at, 0));
     }
 }
@@ -91,8 +116,8 @@ fn put_in_order(adds: &mut [Add]) {
 mod tests {
     use super::*;
 
-    fn place(at: u64) -> Version {
-        Version { at: Timestamp(at), ..Version::default() }
+    fn place(at: u64) -> Place {
+        Place { at: Timestamp(at), ..Place::default() }
     }
 
     /// Each attempt adds its time to two keys, of which the first begins with this balance.

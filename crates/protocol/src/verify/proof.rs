@@ -13,6 +13,7 @@ pub(crate) struct Proof {
     rest: Vec<Span>,
     /// The store must have this batch first.
     after: Position,
+    longest_key: usize,
     read: Option<ReadId>,
     has_begun: bool,
 }
@@ -20,7 +21,18 @@ pub(crate) struct Proof {
 impl Proof {
     /// If it passes, each write up to that batch has met the row that was last written in these spans.
     pub fn of(spans: impl IntoIterator<Item = Span>, after: Position) -> Self {
-        Self { rest: Spans::from_iter(spans).iter().cloned().collect(), after, read: None, has_begun: false }
+        Self {
+            rest: Spans::from_iter(spans).iter().cloned().collect(),
+            after,
+            longest_key: usize::MAX,
+            read: None,
+            has_begun: false,
+        }
+    }
+
+    /// Only of the keys with at most so many bytes. That spares a proof of balances the ledger rows between them.
+    pub fn up_to(self, longest_key: usize) -> Self {
+        Self { longest_key, ..self }
     }
 
     pub fn has_passed(&self) -> bool {
@@ -42,7 +54,11 @@ impl Proof {
         let (id, spans) = (*self.read.insert(ReadId(context.random.u64(..))), self.rest.clone());
         // A range that is halted waits only for proofs of a few keys, which have one part.
         let longest_wait = if self.has_begun { context.timing.longest_chore_wait() } else { Duration::ZERO };
-        context.read_in_turn(Chore::Proof, ReadWork::Prove { id, spans }, longest_wait);
+        context.read_in_turn(
+            Chore::Proof,
+            ReadWork::Prove { id, spans, longest_key: self.longest_key },
+            longest_wait,
+        );
         self.has_begun = true;
     }
 

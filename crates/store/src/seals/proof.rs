@@ -6,7 +6,7 @@ use tessera_model::{Cell, Span};
 use super::pass::Pass;
 use super::stretches::{bounds_of, span_of};
 use super::sums::{Sums, time_of};
-use crate::cell::{self, Bounds, Family};
+use crate::cell::{self, Bounds, Family, SHORT_KEY_BYTES_MAX};
 use crate::damage::Losses;
 use crate::rows::Rows;
 use crate::{Error, Store};
@@ -55,7 +55,12 @@ impl Proof {
 
 impl Store {
     /// Proves the first stretches that overlap these spans, with all writes so far. It holds up no other work.
-    pub fn prove(&self, mut spans: Vec<Span>) -> Result<Proof, Error> {
+    pub fn prove(&self, spans: Vec<Span>) -> Result<Proof, Error> {
+        self.prove_up_to(spans, usize::MAX)
+    }
+
+    /// The same, but without the family of long keys unless one of so many bytes belongs to it.
+    pub(crate) fn prove_up_to(&self, mut spans: Vec<Span>, longest_key: usize) -> Result<Proof, Error> {
         let (mut proof, mut bytes) = (Proof::default(), 0);
         let mut proved = Family::ALL.map(|_| Bounds::default());
         spans.reverse();
@@ -63,7 +68,8 @@ impl Store {
             && let Some(span) = spans.pop()
         {
             // The stretch that ends first goes first. One of the other family that reaches beyond it overlaps the rest.
-            let parts = bounds_of(&span);
+            let mut parts = bounds_of(&span);
+            parts.retain(|(family, _)| *family != Family::Long || longest_key > SHORT_KEY_BYTES_MAX);
             let end_of = |(family, keys): &(Family, Bounds)| {
                 let stretches = &self.rows.seals.state.lock().families[*family as usize];
                 stretches.end(stretches.index_of(&keys.start)).min(&keys.end).to_vec()

@@ -27,7 +27,7 @@ A stretch takes milliseconds, so proving every key that was written would cost 2
 - **After a restart** the log has unmarked writes whose records are gone. One proof of the whole range would have been simplest, but a rolling restart of large ranges would then stall the archive for minutes. So the pending keys are journaled, as at most 128 stretches.
 - **A copy's end does not wait for W1.** That was the plan, but a stuck payment holds floors back for ever, and W5 already marks an heir whose source comes into dispute. While a fellow is current, the source proves at most 128 keys, so no move waits for a pass over its range. I got that wrong twice. At first the receiver was marked as second-hand if the keys were more, but any long copy of a skewed range has more: moves of 270 MB took 47 and 58 s in place of 7 to 11 s, and the comparison cut commits from 3,000 to 400 a second. And the end was made before the proof, so with no backlog the range had forgotten past it at each try, and 4 of 1,500 storms never refilled their system range. Now the tail flows during the proof. The price is that a row which goes wrong behind the pass can reach an heir forged, if its sums were not among those proved. That is still one wrong replica. Only a source without any current fellow proves it all, and then sends a piece with each part of the proof, so that its receiver does not turn away.
 
-A check has one hash for all the tallies of an attempt. So one busy key makes the sums of a whole bundle unchecked, and beyond 128 keys a tick the proof covers the stretches between them. The archive then lags by a pass over the balances. A hash for each passed key would cure that, but replicas differ in which tallies pass.
+A check has one hash for all the tallies of an attempt. So one busy key makes the sums of a whole bundle unchecked, and beyond 128 keys a tick the proof covers the stretches between them. The archive then lags by a pass over the balances. A hash for each passed key would cure that, but replicas differ in which tallies pass. [A second hash](marks-without-proofs.md) has since cured it.
 
 ## What a write carries
 

@@ -15,6 +15,7 @@ from . import Failure, disks, others, scenarios, wait_until
 from .cluster import Clusters, Node
 from .load import Load
 from .moves import figures_with_moves
+from .repair import repair
 
 ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
@@ -180,6 +181,9 @@ def drain(clusters, options, rate):
     figures = load.figures() | {"drain_s": round(load.marks[1][0] - load.marks[0][0], 1)}
     clusters.stop()
     return figures
+
+
+row(repair)
 
 
 @row

@@ -2,7 +2,7 @@
 //!
 //! Every node hears of every epoch, so a figure is written down only when it has changed a lot.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -16,9 +16,9 @@ pub struct Autopilot {
     pub balance: bool,
     /// How long a node is quiet before its replicas are replaced.
     pub repair_after: Duration,
-    /// How long a range is small and cold before it may be merged.
+    /// How long a range is narrow before it may be merged.
     pub merge_after: Duration,
-    /// A range that exceeds either figure is split.
+    /// A range that exceeds either figure is split, unless that is [left to the autopilot](crate::AutoLimits).
     pub range_max: Usage,
     /// Merges leave at least this many ranges for each node, so that there is something to share out.
     pub ranges_per_node_min: usize,
@@ -43,11 +43,6 @@ impl Autopilot {
 
     pub fn is_on(&self) -> bool {
         self.repair || self.split || self.merge || self.balance
-    }
-
-    /// Two such ranges make at most a quarter of one that is split, so neither undoes the other.
-    pub fn is_small_and_cold(&self, usage: Usage) -> bool {
-        usage.bytes < self.range_max.bytes / 8 && usage.load <= self.range_max.load / 8
     }
 
     /// Whether a reading is far enough from the map's to be worth an epoch. `capacity` is the least among the range's
@@ -87,7 +82,7 @@ impl Sub for Usage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gauge {
     pub usage: Usage,
-    /// It has been small and cold for [`Autopilot::merge_after`].
+    /// It has been [narrow](crate::Limits::is_narrow) for [`Autopilot::merge_after`].
     pub dormant: bool,
     /// It was just split or merged, and its load is yet to be measured.
     pub guessed: bool,
@@ -114,6 +109,20 @@ pub struct Room {
     pub capacity: Option<NonZeroU32>,
     /// It is far slower than its peers, or is catching up, so clients ask it last. Since version 10.
     pub slow: bool,
+    /// The size of its disk, or less if other files have filled that. Since version 10.
+    pub disk_bytes: Option<NonZeroU64>,
+    pub condition: Condition,
+}
+
+/// Why a node should be spared moves, splits or merges for now. Since version 10.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// It replays what it has missed, or copies a range in which it votes.
+    pub is_behind: bool,
+    /// Transactions leave it no processor time for anything else.
+    pub is_full: bool,
+    /// Its memory has no room for more ranges.
+    pub lacks_memory: bool,
 }
 
 /// The first two variants have the bytes of the `bool` that version 7 reads in this place.
@@ -122,7 +131,13 @@ enum EncodedRoom {
     Roomy,
     Filling,
     V8(bool, NonZeroU32),
-    Slow(bool, Option<NonZeroU32>),
+    V10 {
+        filling: bool,
+        capacity: Option<NonZeroU32>,
+        slow: bool,
+        disk_bytes: Option<NonZeroU64>,
+        condition: Condition,
+    },
 }
 
 impl From<EncodedRoom> for Room {
@@ -130,16 +145,23 @@ impl From<EncodedRoom> for Room {
         match encoded {
             EncodedRoom::Roomy => Self::default(),
             EncodedRoom::Filling => Self { filling: true, ..Self::default() },
-            EncodedRoom::V8(filling, capacity) => Self { filling, capacity: Some(capacity), slow: false },
-            EncodedRoom::Slow(filling, capacity) => Self { filling, capacity, slow: true },
+            EncodedRoom::V8(filling, capacity) => {
+                Self { filling, capacity: Some(capacity), ..Self::default() }
+            }
+            EncodedRoom::V10 { filling, capacity, slow, disk_bytes, condition } => {
+                Self { filling, capacity, slow, disk_bytes, condition }
+            }
         }
     }
 }
 
 impl From<Room> for EncodedRoom {
-    fn from(Room { filling, capacity, slow }: Room) -> Self {
+    fn from(room: Room) -> Self {
+        let Room { filling, capacity, slow, disk_bytes, condition } = room;
         match capacity {
-            _ if slow => Self::Slow(filling, capacity),
+            _ if room != Room { filling, capacity, ..Room::default() } => {
+                Self::V10 { filling, capacity, slow, disk_bytes, condition }
+            }
             Some(capacity) => Self::V8(filling, capacity),
             None if filling => Self::Filling,
             None => Self::Roomy,

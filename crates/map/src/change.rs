@@ -7,7 +7,7 @@ mod majority;
 mod members;
 mod ranges;
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 
 use self::majority::IsFit;
 use super::{
-    Address, Candidate, Cause, Delta, Destination, Edit, Gauge, Health, Labels, Map, Member, Pair, Range,
-    Reason, Replacement, SettingsChange, Standing, Step, Usage,
+    Address, Boundary, Candidate, Cause, Condition, Delta, Destination, Edit, Gauge, Health, Labels, Map,
+    Member, Pair, Range, Reason, Replacement, SettingsChange, Standing, Step, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +132,10 @@ pub enum Change {
     },
     /// The member finds itself [slow](crate::Room::slow), or no longer. Only it proposes that. Since version 10.
     Slow(NodeId, bool),
+    /// The member has measured [its disk](crate::Room::disk_bytes). Since version 10.
+    Disk(NodeId, NonZeroU64),
+    /// Only the member proposes it. Since version 10.
+    Condition(NodeId, Condition),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -274,7 +278,7 @@ impl Draft {
             Change::TurnBack(range, since, cause) => self.learned(range, since, None, Some(cause)),
             Change::Retry { range, round, ran_out } => self.retry(range, round, ran_out),
             Change::ReplaceLagging(..) => Err(Refusal::Outdated),
-            Change::Split(ref key) => self.split(key),
+            Change::Split(ref key) => self.split(key, Boundary::Operator),
             Change::Merge(left, right) => self.merge(left, right),
             Change::Configure(ref change) => self.configure(change),
             Change::VerifyAllWrites(is_on) => {
@@ -295,6 +299,11 @@ impl Draft {
             Change::Health(node, health) => self.set_health(node, health),
             Change::Filling(node, filling) => self.set_room(node, |room| room.filling = filling),
             Change::Slow(node, is_slow) => self.set_slow(node, is_slow),
+            Change::Disk(..) | Change::Condition(..) if !self.map.version().has_wide_ranges() => {
+                Err(Refusal::Outdated)
+            }
+            Change::Disk(node, bytes) => self.set_room(node, |room| room.disk_bytes = Some(bytes)),
+            Change::Condition(node, condition) => self.set_room(node, |room| room.condition = condition),
             Change::Capacity(node, capacity) => self.set_room(node, |room| room.capacity = Some(capacity)),
             Change::Readdress { node, ref peer_address, ref client_address } => {
                 self.readdress(node, peer_address, client_address)
@@ -326,6 +335,9 @@ impl Draft {
             return Err(Refusal::TooFewReplicas(settings.replicas));
         }
         self.map.header.settings = settings;
+        if let Some(v10) = &mut self.map.header.extension.v10 {
+            v10.auto_limits = v10.auto_limits.after(change);
+        }
         Ok(())
     }
 

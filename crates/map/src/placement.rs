@@ -10,7 +10,7 @@
 //! among nodes, and `repair`, `resize` and `welcome` decide which replicas should move at all.
 //!
 //! The autopilot's repairs are part of [`plan`]. Its optional moves come from [`steer`], by way of
-//! `hot`, `balance` and `tidy`, and heed `precedent`. It makes neither kind during an `outage`.
+//! `hot`, `balance`, `merge` and `tidy`, and heed `precedent` and `trouble`. It makes neither kind during an `outage`.
 
 mod account;
 mod balance;
@@ -18,12 +18,14 @@ mod foresight;
 mod founding;
 mod hot;
 mod ledger;
+mod merge;
 mod outage;
 mod precedent;
 mod repair;
 mod resize;
 mod target;
 mod tidy;
+mod trouble;
 mod welcome;
 mod zones;
 
@@ -38,6 +40,7 @@ pub use self::foresight::{drain_plan, foresee};
 pub use self::founding::founding_layout;
 use self::ledger::Ledger;
 pub use self::outage::{Outage, outage};
+pub use self::trouble::{Trouble, troubles};
 use self::zones::Zones;
 use crate::{Change, Health, Map, Move, Range, Reason, Standing, Step};
 
@@ -115,14 +118,13 @@ pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool, recent_a
     if welcoming || outage(map).is_some() {
         return vec![];
     }
-    if autopilot.merge {
-        ledger.merge();
-    }
-    if autopilot.balance && !ledger.has_changes() {
+    let pairs = if autopilot.merge { ledger.pair_off() } else { vec![] };
+    if autopilot.balance {
         ledger.spread();
         ledger.balance(has_lasted);
         ledger.consolidate();
     }
+    ledger.merge(pairs);
     ledger.close()
 }
 

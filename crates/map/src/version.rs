@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
-use crate::{ArchiveSetting, Change, Map, Refusal, Restored, Revoked};
+use crate::{ArchiveSetting, AutoLimits, Change, Map, Refusal, Restored, Revoked, Settings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -99,12 +99,13 @@ impl V9 {
 pub(crate) struct V10 {
     /// The first epoch of this version.
     pub since: Epoch,
+    pub auto_limits: AutoLimits,
 }
 
 impl V10 {
     /// As a new cluster has it, and one that has just been upgraded.
-    pub fn since(since: Epoch) -> Self {
-        Self { since }
+    pub fn since(since: Epoch, settings: &Settings) -> Self {
+        Self { since, auto_limits: AutoLimits::of(&settings.autopilot) }
     }
 }
 
@@ -190,7 +191,7 @@ impl Map {
             self.header.extension.v9.get_or_insert(V9::since(epoch));
         }
         if version >= ClusterVersion::V10 {
-            self.header.extension.v10.get_or_insert(V10::since(epoch));
+            self.header.extension.v10.get_or_insert(V10::since(epoch, &self.header.settings));
         }
         Ok(())
     }

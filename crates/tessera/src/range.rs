@@ -36,7 +36,7 @@ pub enum Command {
         #[arg(long, value_name = "NAME")]
         to: String,
     },
-    /// Start a new range at a key
+    /// Start a new range at a key, or keep one that starts there. The autopilot never merges it with its left neighbour
     #[command(after_help = "Example:\n  tessera range split acct/00420000")]
     Split {
         #[arg(value_parser = unescape)]

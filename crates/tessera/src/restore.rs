@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use anyhow::Result;
 use tessera_archive::{Archive, Error, Location, Planned, despite_deletions};
-use tessera_map::{Map, Restored, Revoked, Settings};
+use tessera_map::{AutoLimits, Map, Restored, Revoked, Settings};
 use tessera_model::{Key, Span, Timestamp};
 use tessera_node::{ArchivedSettings, LoadError};
 
@@ -84,6 +84,10 @@ impl Restore {
         self.inherited().map(|archived| &archived.settings)
     }
 
+    pub fn kept_starts(&self) -> &[Key] {
+        self.inherited().map_or(&[], |archived| &archived.kept_starts)
+    }
+
     fn inherited(&self) -> Option<&ArchivedSettings> {
         self.archived.as_ref().filter(|_| !self.is_import)
     }
@@ -137,7 +141,9 @@ impl Restore {
 
     /// Where ranges begin, on so many nodes. Empty if the archive suggests nothing.
     pub async fn boundaries(&self, nodes: usize, settings: &Settings) -> Result<BTreeSet<Key>> {
-        let (at, range_bytes_max) = (self.at, settings.autopilot.range_max.bytes);
+        let (at, autopilot) = (self.at, &settings.autopilot);
+        let range_bytes_max =
+            if AutoLimits::of(autopilot).bytes { AutoLimits::BYTES_MAX } else { autopilot.range_max.bytes };
         note(format_args!("restoring at {}", time::with_age(at)));
         self.read(move |archive| {
             Ok(ranges::boundaries(archive.sizes(at)?, archive.range_starts(at)?, nodes, range_bytes_max))

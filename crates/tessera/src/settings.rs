@@ -8,7 +8,7 @@ use humantime::format_duration;
 use serde_json::json;
 use tessera_api::pb;
 use tessera_api::pb::change_request::Change;
-use tessera_map::{Autopilot, Map, SettingsChange};
+use tessera_map::{Map, SettingsChange};
 
 use crate::cluster::Cluster;
 use crate::common::Common;
@@ -59,7 +59,7 @@ struct AutopilotArgs {
     /// Split large and busy ranges
     #[arg(long)]
     split: Option<Switch>,
-    /// Merge small, cold ranges
+    /// Merge narrow ranges
     #[arg(long)]
     merge: Option<Switch>,
     /// Even out bytes and load, and keep replica sets few
@@ -68,16 +68,16 @@ struct AutopilotArgs {
     /// How long a node is quiet before its replicas are replaced
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     repair_after: Option<Duration>,
-    /// How long a range stays below an eighth of both limits before it may be merged
+    /// How long a range stays narrow before it may be merged
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     merge_after: Option<Duration>,
-    /// The size above which a range is split
-    #[arg(long, value_name = "BYTES")]
-    range_size: Option<ByteSize>,
-    /// The transactions a second above which a range is split
-    #[arg(long, value_name = "RATE")]
+    /// The size above which a range is split, or `auto`, which goes by the cluster's data and disks
+    #[arg(long, value_name = "BYTES", value_parser = |text: &str| limit(text, |text| text.parse().map(|ByteSize(it)| it)))]
+    range_size: Option<u64>,
+    /// The transactions a second above which a range is split, or `auto`, which goes by its nodes' threads
+    #[arg(long, value_name = "RATE", value_parser = |text: &str| limit(text, str::parse))]
     range_load: Option<u64>,
-    /// Merges leave at least this many ranges for each node
+    /// Merges leave at least this many ranges for each node, and --range-size auto splits up to half as many
     #[arg(long, value_name = "RANGES")]
     ranges_per_node: Option<u32>,
 }
@@ -100,7 +100,7 @@ impl AutopilotArgs {
             balance: switch(self.balance),
             repair_after_ms: self.repair_after.map(millis),
             merge_after_ms: self.merge_after.map(millis),
-            range_bytes_max: self.range_size.map(|size| size.as_u64()),
+            range_bytes_max: self.range_size,
             range_load_max: self.range_load,
             ranges_per_node_min: self.ranges_per_node,
             ..Default::default()
@@ -108,7 +108,17 @@ impl AutopilotArgs {
     }
 }
 
-fn describe(autopilot: &Autopilot) -> String {
+fn limit<E: ToString>(text: &str, parse: fn(&str) -> Result<u64, E>) -> Result<u64, String> {
+    if text == "auto" {
+        return Ok(SettingsChange::AUTO);
+    }
+    let limit = parse(text).map_err(|error| error.to_string())?;
+    (limit > 0).then_some(limit).ok_or_else(|| "a limit must be positive, or `auto`".into())
+}
+
+fn describe(map: &Map) -> String {
+    let (autopilot, auto, limits) = (map.settings().autopilot, map.auto_limits(), map.limits());
+    let (size, load) = (ByteSize(limits.split.bytes), limits.split.load);
     let switch = |on| if on { "on" } else { "paused" };
     [
         ("repair", switch(autopilot.repair).into()),
@@ -117,8 +127,8 @@ fn describe(autopilot: &Autopilot) -> String {
         ("balance", switch(autopilot.balance).into()),
         ("repair-after", format_duration(autopilot.repair_after).to_string()),
         ("merge-after", format_duration(autopilot.merge_after).to_string()),
-        ("range-size", ByteSize(autopilot.range_max.bytes).to_string()),
-        ("range-load", format!("{}/s", autopilot.range_max.load)),
+        ("range-size", if auto.bytes { format!("auto (now {size})") } else { size.to_string() }),
+        ("range-load", if auto.load { "auto".into() } else { format!("{load}/s") }),
         ("ranges-per-node", autopilot.ranges_per_node_min.to_string()),
     ]
     .map(|(name, value)| format!("{name}\t{value}"))
@@ -149,7 +159,11 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
         cluster.map.draft([&configure]).1.remove(0).map_err(|refusal| Exit::Refused.because(refusal))?;
         note("the change is allowed; nothing was changed");
     } else if change != pb::SettingsChange::default() {
-        let made = |map: &Map| SettingsChange::from(change).applied_to(map.settings()) == *map.settings();
+        let asked = SettingsChange::from(change);
+        let made = |map: &Map| {
+            asked.applied_to(map.settings()) == *map.settings()
+                && (!map.version().has_wide_ranges() || map.auto_limits().after(&asked) == map.auto_limits())
+        };
         cluster.change(Change::Configure(change), made).await?;
     }
     if let Some(is_on) = args.verify_all_writes.filter(|_| !args.dry_run) {
@@ -172,8 +186,10 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             "balance": autopilot.balance,
             "repair_after_seconds": autopilot.repair_after.as_secs(),
             "merge_after_seconds": autopilot.merge_after.as_secs(),
-            "range_bytes_max": autopilot.range_max.bytes,
+            "range_bytes_max": cluster.map.limits().split.bytes,
+            "range_bytes_auto": cluster.map.auto_limits().bytes,
             "range_load_max": autopilot.range_max.load,
+            "range_load_auto": cluster.map.auto_limits().load,
             "ranges_per_node_min": autopilot.ranges_per_node_min,
             "warnings": warnings,
         }),
@@ -186,7 +202,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
             settings.strict_restarts,
             cluster.map.verifies_all_writes(),
             format_duration(settings.retention),
-            describe(autopilot),
+            describe(&cluster.map),
         ),
     );
     Ok(())

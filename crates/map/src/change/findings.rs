@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId};
 
 use super::{Draft, Refusal};
-use crate::{Edit, Gauge, Health, Labels, Member, Range, Room, Standing, Usage};
+use crate::{Boundary, Edit, Gauge, Health, Labels, Member, Range, Room, Standing, Usage};
 
 impl Draft {
     pub(super) fn gauge(&mut self, current: GenerationId, gauge: Gauge) -> Result<(), Refusal> {
@@ -32,10 +32,14 @@ impl Draft {
     }
 
     pub(super) fn divide(&mut self, current: GenerationId, key: &Key) -> Result<(), Refusal> {
-        if !self.resting_in(current)?.span.contains(key) || !self.map.settings().autopilot.split {
+        let (range, autopilot) = (self.resting_in(current)?, self.map.settings().autopilot);
+        if !range.span.contains(key) || !autopilot.split {
             return Err(Refusal::Outdated);
         }
-        self.split(key)
+        // The gauge may be a quarter below the load that was found.
+        let is_busy = self.map.gauge(range.id).usage.load >= autopilot.range_max.load / 4 * 3;
+        let is_for_load = is_busy && self.map.auto_limits().load;
+        self.split(key, if is_for_load { Boundary::Load(self.map.epoch()) } else { Boundary::Free })
     }
 
     /// A node that returns to find that it has been replaced takes on a share as a new one does.

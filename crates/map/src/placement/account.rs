@@ -6,12 +6,14 @@ use std::collections::BTreeSet;
 use tessera_model::NodeId;
 
 use super::zones::{Place, Share, Zones};
-use crate::{Member, Standing, Usage};
+use crate::{Autopilot, Limits, Member, Standing, Usage};
 
 /// No machine's share is less than this part of the fastest's. It may be busy with what no move would take away.
 const SPEEDS_MAX: u32 = 8;
 /// A node's share of the load is at least what keeps it this busy, since less is not worth uneven disks.
 const EASY_BUSYNESS: f64 = 0.4;
+/// Of a disk, what is filled while any other has room.
+const DISK_SHARE_MAX: f64 = 0.85;
 
 pub(super) struct Account<'a> {
     pub member: &'a Member,
@@ -64,6 +66,14 @@ impl Account<'_> {
         self.up && self.stays() && !self.member.room.filling
     }
 
+    /// Its disk would not be filling with so many more bytes, and its memory has room for another range.
+    pub fn fits(&self, bytes: u64) -> bool {
+        let room = self.member.room;
+        let has_disk =
+            |size: u64| self.usage.bytes.saturating_add(bytes) as f64 <= size as f64 * DISK_SHARE_MAX;
+        !room.condition.lacks_memory && room.disk_bytes.is_none_or(|size| has_disk(size.get()))
+    }
+
     pub fn is_joining(&self) -> bool {
         self.member.standing == Standing::Joining
     }
@@ -87,15 +97,52 @@ pub(super) fn share_by_capacity(accounts: &mut [Account], zones: &Zones, load: u
     };
     let capacity = |account: &Account| reported(account).unwrap_or(fastest);
     let weight = |account: &Account| capacity(account).max(fastest / SPEEDS_MAX);
-    let mut weights = vec![0; zones.count()];
-    accounts.iter().filter(|one| one.stays()).for_each(|one| weights[one.place.zone] += weight(one) as usize);
-    let rates = zones.rates(load as usize, replicas, &weights);
+    let rates = rates(accounts, zones, load, replicas, &Vec::from_iter(accounts.iter().map(weight)));
     for account in accounts {
-        let busyness = rates[account.place.zone].0 as f64 / rates[account.place.zone].1 as f64;
+        let busyness = rates[account.place.zone];
         let (share, capacity) = (busyness * f64::from(weight(account)), capacity(account));
         (account.capacity, account.is_at_ease) = (Some(capacity), busyness < EASY_BUSYNESS);
         account.fair.load = share.max(EASY_BUSYNESS * f64::from(capacity)).ceil() as u64;
     }
+}
+
+/// Shares the bytes out by the sizes of the disks, if any node has reported one. The others are taken to have the median.
+pub(super) fn share_by_disk(accounts: &mut [Account], zones: &Zones, bytes: u64, replicas: usize) {
+    let reported = |account: &Account| account.member.room.disk_bytes.map(u64::from);
+    let mut sizes = Vec::from_iter(accounts.iter().filter(|account| account.stays()).filter_map(reported));
+    sizes.sort_unstable();
+    let Some(&median) = sizes.get(sizes.len() / 2) else { return };
+    let mebibytes =
+        |account: &Account| (reported(account).unwrap_or(median) >> 20).clamp(1, u32::MAX.into()) as u32;
+    let mut weights = Vec::from_iter(accounts.iter().map(mebibytes));
+    // No node can have more than one replica of everything. What is taken off it raises the other shares, so it is repeated.
+    for _ in 0..=replicas * 2 {
+        let (rates, mut is_feasible) = (rates(accounts, zones, bytes, replicas, &weights), true);
+        for (account, weight) in accounts.iter_mut().zip(&mut weights) {
+            let rate = rates[account.place.zone];
+            let share = rate * f64::from(*weight);
+            account.fair.bytes = bytes.min(share as u64);
+            if share > bytes as f64 + 1.0 && account.stays() {
+                (*weight, is_feasible) = ((bytes as f64 / rate).ceil() as u32, false);
+            }
+        }
+        if is_feasible {
+            return;
+        }
+    }
+}
+
+/// What a node in each zone takes of the whole for a unit of its weight. There is a weight for each account.
+fn rates(accounts: &[Account], zones: &Zones, whole: u64, replicas: usize, weights: &[u32]) -> Vec<f64> {
+    let mut sums = vec![0; zones.count()];
+    for (account, &weight) in accounts.iter().zip(weights).filter(|(account, _)| account.stays()) {
+        sums[account.place.zone] += weight as usize;
+    }
+    zones
+        .rates(whole as usize, replicas, &sums)
+        .into_iter()
+        .map(|rate| rate.0 as f64 / rate.1 as f64)
+        .collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,10 +173,10 @@ impl Measure {
     }
 
     /// A share counts as at least this, so that a nearly empty or idle cluster is left alone.
-    pub fn floor(self, range_max: Usage) -> f64 {
+    pub fn floor(self, autopilot: &Autopilot, limits: &Limits) -> f64 {
         match self {
-            Self::Bytes => self.of(range_max) / 16.0,
-            Self::Load => self.of(range_max) / 4.0,
+            Self::Bytes => autopilot.range_max.bytes.min(limits.bytes_max) as f64 / 16.0,
+            Self::Load => autopilot.range_max.load as f64 / 4.0,
         }
     }
 

@@ -20,7 +20,7 @@ use tessera_model::{NodeId, RangeId};
 
 use super::account::{Account, Measure};
 use super::ledger::{Ledger, Prospect};
-use crate::{Gauge, Range, Reason, Usage, replace};
+use crate::{Range, Reason, Usage, replace};
 
 /// Strained nodes that one plan looks at, in each measure.
 const NODES_PER_PLAN: usize = 8;
@@ -64,6 +64,7 @@ impl<'a> Ledger<'a> {
         let all = accounts.flat_map(|account| Measure::ALL.map(|measure| (account, measure)));
         all.filter(|&(account, measure)| {
             self.strain_in(measure, account, account.usage, measure.band(account)) > 0.0
+                && (account.member.room.filling || !self.is_disturbed(account.id()))
         })
         .map(|(account, measure)| Strain {
             node: account.id(),
@@ -104,14 +105,10 @@ impl<'a> Ledger<'a> {
         Measure::Bytes.surplus(account) + bytes as f64 >= self.scale(Measure::Bytes, account)
     }
 
-    /// A dormant range is left to merges, which would only bring it back.
-    pub fn may_move(&self, gauge: Gauge) -> bool {
-        !(gauge.guessed || gauge.dormant && self.map.settings().autopilot.merge && self.has_ranges_to_spare())
-    }
-
-    /// The node holds nothing, or twice its share of bytes. Waiting would only leave more to copy.
+    /// The node holds nothing, or twice its share of bytes, or its disk is filling. Waiting would only leave more to copy.
     fn is_gross(&self, account: &Account) -> bool {
-        Measure::Bytes.surplus(account).abs() >= self.scale(Measure::Bytes, account)
+        account.member.room.filling
+            || Measure::Bytes.surplus(account).abs() >= self.scale(Measure::Bytes, account)
     }
 
     /// The best move that takes the node towards its share.
@@ -160,14 +157,17 @@ impl<'a> Ledger<'a> {
         let speed_up = if measure.is_timed(from) { from.busyness(1) / to.busyness(1) } else { 1.0 };
         let gap = measure.surplus(from) * speed_up - measure.surplus(to);
         let noise = if measure.is_timed(to) { TIMING_NOISE * self.scale(measure, to) } else { 0.0 };
-        let suits = self.may_move(gauge) && self.weighs_most_in(measure, gauge.usage, from);
+        // Such a disk cannot wait for a smaller range, since a split may never end.
+        let is_rescue = measure == Measure::Bytes && from.member.room.filling;
+        let may_move = !gauge.guessed && (measure.is_timed(from) || !self.paired.contains(&range.id));
+        let suits = is_rescue || may_move && self.weighs_most_in(measure, gauge.usage, from);
         let is_hot = Measure::Load.is_timed(from) && !from.is_at_ease && self.is_hot(gauge);
-        if is_hot && !to.is_joining()
+        if is_hot && !to.is_joining() && !is_rescue
             || measure.is_timed(to) && (self.is_hot(gauge) || self.is_overfull(to, gauge.usage.bytes))
         {
             return None;
         }
-        if weight == 0.0 || gap <= weight * MARGIN + noise || !(suits || to.is_joining()) {
+        if weight == 0.0 || gap <= weight * MARGIN + noise && !is_rescue || !(suits || to.is_joining()) {
             return None;
         }
         let reason = match measure {
@@ -176,8 +176,9 @@ impl<'a> Ledger<'a> {
             Measure::Load => Reason::Load,
         };
         let prospect = self.optional(range, donor, receiver, reason)?;
-        let (change, adds_set) = (self.change_in_strain(&prospect), self.adds_set(&prospect));
-        if change >= 0.0 || (adds_set && self.sets() >= self.sets_max() && !to.is_joining()) {
+        let measures = if is_rescue { &[Measure::Bytes][..] } else { &Measure::ALL };
+        let (change, adds_set) = (self.change_in_strain(&prospect, measures), self.adds_set(&prospect));
+        if change >= 0.0 || (adds_set && self.sets() >= self.sets_max() && !to.is_joining() && !is_rescue) {
             return None;
         }
         let overshoots = measure.surplus(from).min(-measure.surplus(to)) < weight / 2.0;
@@ -194,19 +195,26 @@ impl<'a> Ledger<'a> {
         to: NodeId,
         reason: Reason,
     ) -> Option<Prospect<'a>> {
-        if self.would_undo(range, from, to, reason) {
-            return None;
-        }
-        let (replicas, from, to) = (range.replicas(), Some(from), Some(to));
-        let crowding = |set| self.crowding(set, self.shape(range));
-        let allowed = (!range.is_system() || reason == Reason::Zones)
-            && to.is_some_and(|to| {
-                !replicas.contains(&to) && !range.aborted_moves.bars(to) && self.has_room(&self[to])
-            })
-            && replicas.iter().all(|&node| self[node].up && self[node].stays())
+        let prospect = Prospect::new(range, Some(from), Some(to), reason);
+        let can_start = self.can_receive(&self[to])
+            && self.is_allowed(&prospect)
+            && range.replicas().iter().all(|&node| self[node].up && self[node].stays())
             && self.is_ready(range)
-            && crowding(&replace(replicas, from, to)) <= crowding(replicas);
-        allowed.then_some(Prospect::new(range, from, to, reason))
+            && !self.must_wait(&prospect);
+        can_start.then_some(prospect)
+    }
+
+    /// The part of that which no short wait would change.
+    pub fn is_allowed(&self, &Prospect { range, from, to, reason, .. }: &Prospect<'a>) -> bool {
+        let Some((from, to)) = from.zip(to) else { return false };
+        let (replicas, is_for_zones) = (range.replicas(), reason == Reason::Zones);
+        let crowding = |set| self.crowding(set, self.shape(range));
+        (is_for_zones || !range.is_system() && self[to].fits(self.map.gauge(range.id).usage.bytes))
+            && !replicas.contains(&to)
+            && !range.aborted_moves.bars(to)
+            && self[to].takes_ranges()
+            && !self.would_undo(range, from, to, reason)
+            && crowding(&replace(replicas, Some(from), Some(to))) <= crowding(replicas)
     }
 
     pub fn has_room(&self, account: &Account) -> bool {
@@ -214,7 +222,7 @@ impl<'a> Ledger<'a> {
     }
 
     /// A move that is not for load has no credit for the thread that it relieves, whose strain may not have lasted.
-    pub fn change_in_strain(&self, prospect: &Prospect) -> f64 {
+    pub fn change_in_strain(&self, prospect: &Prospect, measures: &[Measure]) -> f64 {
         let moved = self.map.gauge(prospect.range.id).usage;
         let change = |node: NodeId, measure: Measure| {
             let (account, takes) = (&self[node], prospect.to == Some(node));
@@ -228,7 +236,7 @@ impl<'a> Ledger<'a> {
                 - self.strain_in(measure, account, account.usage, band)
         };
         let nodes = prospect.from.into_iter().chain(prospect.to);
-        nodes.flat_map(|node| Measure::ALL.map(|measure| change(node, measure))).sum()
+        nodes.flat_map(|node| measures.iter().map(move |&measure| change(node, measure))).sum()
     }
 
     /// The band of a node's load, for a move to it that has another purpose.
@@ -262,7 +270,7 @@ impl<'a> Ledger<'a> {
         let floor = if measure.is_timed(account) {
             1.0
         } else {
-            measure.floor(self.map.settings().autopilot.range_max)
+            measure.floor(&self.map.settings().autopilot, &self.limits)
         };
         measure.of(account.fair).max(floor)
     }

@@ -39,9 +39,7 @@ impl<'a> Ledger<'a> {
         }
         let hot_load = |account: &Account| loads.get(&account.id()).copied().unwrap_or(0);
         let mut offers = vec![];
-        for &(range, gauge) in
-            hot.iter().filter(|(range, gauge)| range.step().is_none() && self.may_move(*gauge))
-        {
+        for &(range, gauge) in hot.iter().filter(|(range, gauge)| range.step().is_none() && !gauge.guessed) {
             for from in
                 range.replicas().iter().filter(|node| strained.contains(node)).map(|&node| &self[node])
             {

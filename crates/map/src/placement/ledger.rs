@@ -8,11 +8,11 @@ use std::ops::Index;
 use foldhash::HashMap;
 use tessera_model::{Epoch, NodeId, RangeId};
 
-use super::account::{Account, Measure, Succession, share_by_capacity};
+use super::account::{Account, Measure, Succession, share_by_capacity, share_by_disk};
 use super::zones::{Place, Shape, Share, Zones};
 use super::{Obstacle, SYSTEM_REPLICAS_MAX, lot, outage, system_replicas};
 use crate::range::replace_pair;
-use crate::{Change, Health, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority};
+use crate::{Change, Health, Limits, Map, Member, Nodes, Range, Reason, Standing, Step, Usage, majority};
 
 /// Bounds the size of an epoch, and the time that one plan takes.
 pub(super) const MOVES_PER_PLAN: usize = 32;
@@ -67,6 +67,10 @@ pub(super) struct Ledger<'a> {
     /// The moves that began later are recent.
     pub recent_after: Epoch,
     pub relieved: OnceCell<BTreeSet<NodeId>>,
+    pub disturbed: OnceCell<BTreeSet<NodeId>>,
+    pub limits: Limits,
+    /// The ranges that are next to be merged.
+    pub paired: BTreeSet<RangeId>,
     moves_per_node: usize,
     moves_per_plan: usize,
     seed: u64,
@@ -87,7 +91,7 @@ impl<'a> Index<NodeId> for Ledger<'a> {
 impl<'a> Ledger<'a> {
     pub fn open(map: &'a Map, is_down: &dyn Fn(NodeId) -> bool) -> Self {
         let mut zones = Zones::new(map.version().has_regions());
-        let (autopilot, total) = (map.settings().autopilot, map.census().total);
+        let (autopilot, total, limits) = (map.settings().autopilot, map.census().total, map.limits());
         let repairs = autopilot.repair && outage(map).is_none();
         let account = |member: &'a Member| {
             let (lost, down) = (member.standing == Standing::Lost, is_down(member.id));
@@ -126,6 +130,7 @@ impl<'a> Ledger<'a> {
             account.share = shares[zone];
             account.fair = Usage { bytes: bytes[zone].least as u64, load: loads[zone].least as u64 };
         }
+        share_by_disk(&mut accounts, &zones, total.bytes, replicas);
         share_by_capacity(&mut accounts, &zones, total.load, replicas);
         let staying = accounts.iter().filter(|account| account.stays()).count();
         let slack = if staying > SMALL_CLUSTER { ranges * replicas / staying / SLACK_DIVISOR } else { 0 };
@@ -146,9 +151,12 @@ impl<'a> Ledger<'a> {
             staying,
             weighs: autopilot.balance
                 && (total.bytes * replicas as u64) as f64
-                    > Measure::Bytes.floor(autopilot.range_max) * staying as f64,
+                    > Measure::Bytes.floor(&autopilot, &limits) * staying as f64,
             recent_after: map.epoch(),
             relieved: OnceCell::new(),
+            disturbed: OnceCell::new(),
+            limits,
+            paired: BTreeSet::new(),
             moves_per_node: map.settings().moves_per_node,
             moves_per_plan: MOVES_PER_PLAN,
             seed: map.epoch().0,

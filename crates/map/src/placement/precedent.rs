@@ -12,16 +12,21 @@ use super::ledger::Ledger;
 use crate::{Move, Range, Reason};
 
 impl<'a> Ledger<'a> {
-    /// Zones and merges come first, and so does a disk that has twice its share.
+    /// Zones come first, and so does a disk that is filling or has twice its share.
     pub fn would_undo(&self, range: &'a Range, from: NodeId, to: NodeId, reason: Reason) -> bool {
-        let is_urgent = reason == Reason::Bytes && self.is_overfull(&self[from], 0);
-        if is_urgent || !matches!(reason, Reason::Bytes | Reason::Load | Reason::ReplicaSets) {
+        let is_urgent =
+            reason == Reason::Bytes && (self[from].member.room.filling || self.is_overfull(&self[from], 0));
+        if is_urgent || !matches!(reason, Reason::Bytes | Reason::Load | Reason::Merge | Reason::ReplicaSets)
+        {
             return false;
         }
         let reverses =
             self.recent_moves(range).any(|past| past.shunned() == Some(to) || past.chosen() == Some(from));
         // In a quiet hour nothing shows which ranges it could not carry at the peak.
-        reverses || reason != Reason::Load && self[to].is_at_ease && self.was_relieved(&self[to])
+        reverses
+            || !matches!(reason, Reason::Load | Reason::Merge)
+                && self[to].is_at_ease
+                && self.was_relieved(&self[to])
     }
 
     /// Whether it has lately given up a range because it was too busy.

@@ -51,6 +51,10 @@ impl Ledger<'_> {
         let least = least.ok_or(Obstacle::TurnedBack)?;
         targets.retain(|account| crowding(account) == least);
 
+        let fits = |account: &&Account| account.fits(self.map.gauge(range.id).usage.bytes);
+        if targets.iter().any(fits) {
+            targets.retain(fits);
+        }
         // A drain can also wait for a node that has time for the range.
         let has_time =
             |account: &&Account| account.capacity.is_none() || Measure::Load.surplus(account) < 0.0;

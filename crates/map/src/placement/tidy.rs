@@ -1,7 +1,8 @@
-//! Keeping the map in shape: few ranges that hold nothing, few replica sets, and none that crowds a zone.
+//! Keeping the map in shape: few replica sets, and no range that crowds a zone.
 
 use tessera_model::{NodeId, RangeId};
 
+use super::account::Measure;
 use super::ledger::{Ledger, Prospect};
 use crate::{Change, Nodes, Range, Reason, replace};
 
@@ -9,44 +10,8 @@ use crate::{Change, Nodes, Range, Reason, replace};
 const SETS_PER_NODE: usize = 6;
 /// Bounds the time that one plan takes. The next looks at others.
 const SETS_PER_PLAN: usize = 16;
-const PAIRS_PER_PLAN: usize = 64;
 
 impl<'a> Ledger<'a> {
-    /// Pairs dormant neighbours off from the left, brings the right one of each pair to the nodes of
-    /// the left one, and merges them. Only a merge or a new gauge changes the pairs.
-    pub fn merge(&mut self) {
-        let map = self.map;
-        let mut spare = map.census().data_ranges().saturating_sub(self.ranges_min());
-        let mut dormant = map.census().dormant.iter().map(|start| &**map.range_of(start)).peekable();
-        spare = spare.min(PAIRS_PER_PLAN);
-        while let Some(left) = dormant.next().filter(|_| spare > 0 && !self.is_full()) {
-            let Some(right) = dormant.next_if(|right| right.span.start == left.span.end) else { continue };
-            spare -= 1;
-            if self.check_movable(left).and(self.check_movable(right)).is_err() {
-                continue;
-            }
-            if left.replicas() == right.replicas() {
-                self.propose(Change::Merge(left.id, right.id));
-            } else if let Some(prospect) = self.approach(right, left.replicas()) {
-                self.start(prospect);
-            }
-        }
-    }
-
-    pub fn has_ranges_to_spare(&self) -> bool {
-        self.map.census().data_ranges() > self.ranges_min()
-    }
-
-    fn ranges_min(&self) -> usize {
-        self.staying.saturating_mul(self.map.settings().autopilot.ranges_per_node_min)
-    }
-
-    fn approach(&self, range: &'a Range, goal: &Nodes) -> Option<Prospect<'a>> {
-        let leavers = range.replicas().iter().filter(|node| !goal.contains(node));
-        let mut swaps = leavers.flat_map(|&from| goal.iter().map(move |&to| (from, to)));
-        swaps.find_map(|(from, to)| self.optional(range, from, to, Reason::Merge))
-    }
-
     /// Moves replicas out of crowded zones, where a repair may have had to put them.
     pub fn spread(&mut self) {
         self.spread_system();
@@ -105,9 +70,10 @@ impl<'a> Ledger<'a> {
                 .filter(|&(from, to)| {
                     self.ranges_on(&replace(replicas, Some(from), Some(to))) >= self.ranges_on(replicas)
                 })
+                .filter(|_| !self.paired.contains(&range.id))
                 .filter(|&(_, to)| self.weighs || self[to].surplus() <= self.slack)
                 .filter_map(|(from, to)| self.optional(range, from, to, Reason::ReplicaSets))
-                .find(|prospect| self.change_in_strain(prospect) <= 0.0);
+                .find(|prospect| self.change_in_strain(prospect, &Measure::ALL) <= 0.0);
             prospect.into_iter().for_each(|prospect| self.start(prospect));
         }
     }

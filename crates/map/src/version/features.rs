@@ -56,4 +56,8 @@ features! {
     has_mends since V10;
     /// Nodes compare their delays, and the map flags those that are slow.
     has_slow_flags since V10;
+    /// The limits on ranges follow the cluster, boundaries record who made them, and nodes report their disks and conditions.
+    has_wide_ranges since V10;
+    /// Long keys and outcomes are compacted in tiers.
+    has_tiers since V10;
 }

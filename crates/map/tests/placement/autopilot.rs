@@ -9,24 +9,25 @@ use tessera_model::{Epoch, NodeId, RangeId};
 use crate::cluster::Cluster;
 
 pub const MEGABYTE: u64 = 1 << 20;
-const NONE_RECENT: Epoch = Epoch(u64::MAX);
+pub const NONE_RECENT: Epoch = Epoch(u64::MAX);
 
+/// Its limits on ranges are an operator's: 1 GiB and 10,000 transactions a second.
 pub fn piloted(nodes: u32, ranges: usize) -> Cluster {
     let mut cluster = Cluster::found(nodes, 3, ranges, 3);
     cluster.configure(Autopilot::ON);
     cluster
 }
 
-fn bytes(megabytes: u64) -> Gauge {
+pub fn bytes(megabytes: u64) -> Gauge {
     Gauge { usage: Usage { bytes: megabytes * MEGABYTE, load: 0 }, ..Gauge::default() }
 }
 
-fn data(map: &Map) -> impl Iterator<Item = &Range> {
+pub fn data(map: &Map) -> impl Iterator<Item = &Range> {
     map.ranges().map(|range| &**range).filter(|range| !range.is_system())
 }
 
 impl Cluster {
-    fn configure(&mut self, autopilot: Autopilot) {
+    pub fn configure(&mut self, autopilot: Autopilot) {
         self.make(Change::Configure(SettingsChange {
             repair: Some(autopilot.repair),
             split: Some(autopilot.split),
@@ -145,7 +146,7 @@ fn hot_ranges_are_spread_and_bytes_stay_even() {
 }
 
 /// A cluster in which each range of node 1 has these megabytes and this load, and the others 500 and 500.
-fn with_one_node_at(megabytes: u64, load: u64) -> Cluster {
+pub fn with_one_node_at(megabytes: u64, load: u64) -> Cluster {
     let mut cluster = piloted(12, 240);
     cluster.gauge(|range, _| {
         let (megabytes, load) =

@@ -15,3 +15,5 @@ mod regions;
 mod routing;
 mod stories;
 mod system_range;
+mod troubles;
+mod wide;

@@ -5,15 +5,18 @@
 //! should be split.
 
 mod capacity;
+mod condition;
 mod cut;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_map::{Change, Gauge, Health, Indivisible, Map, Range, Usage};
+use tessera_map::{Change, Gauge, Health, Indivisible, Limits, Map, Member, Range};
 use tessera_model::{AttemptId, Instant, Key, NodeId, RangeId, Span};
 
 pub(crate) use self::capacity::CapacityMeter;
+pub(crate) use self::condition::ConditionWatch;
 use self::cut::Sample;
 use crate::context::Context;
 use crate::format::disk::{Headroom, ReadWork, Size, Survey};
@@ -24,7 +27,9 @@ pub(crate) const PERIODS: u32 = 4;
 /// A load that is known counts for as much as a new rate that was taken over this many gossip periods.
 const SMOOTHING_PERIODS: u32 = 12;
 /// A node is filling up when less than the first share of its disk is free, until the second is.
-const FREE_PERCENT: (u8, u8) = (10, 15);
+const FREE_PERCENT: (u64, u64) = (10, 15);
+/// A limit that follows the other ranges' gauges must be exceeded in so many surveys, by which time those have been read.
+const SURVEYS_OVER_MIN: u32 = 3;
 const EXTENTS_SAMPLED: usize = 128;
 /// More than a half, so that a rate between two whole numbers keeps to one of them.
 const ROUNDING_MAX: f64 = 0.9;
@@ -43,7 +48,9 @@ struct Reading {
     gauge: Gauge,
     /// The gauge's load before it is rounded. A node can be kept busy by many ranges that each have next to none.
     rate: f64,
-    small_and_cold_since: Option<Instant>,
+    narrow_since: Option<Instant>,
+    /// In how many surveys in a row it has been too large.
+    surveys_over: u32,
     /// Kept only while the range is over a limit, with the newest attempt that there was at the time.
     sample: (Sample, AttemptId),
 }
@@ -77,43 +84,59 @@ impl Surveyor {
                     at: now,
                     gauge: map.gauge(range.id),
                     rate: map.gauge(range.id).usage.load as f64,
-                    small_and_cold_since: None,
+                    narrow_since: None,
+                    surveys_over: 0,
                     sample: Default::default(),
                 },
             };
             self.readings.insert(range.id, reading);
         }
         spans.extend(context.random.choice(idle));
-        context.output.reads.push(ReadWork::Survey { spans, halve_above: autopilot.range_max.bytes });
+        context.output.reads.push(ReadWork::Survey { spans, halve_above: map.limits().split.bytes });
         self.due_at = now + context.timing.gossip * PERIODS;
         self.awaits_store = true;
     }
 
-    /// What the map should be told.
-    pub fn finish(&mut self, context: &Context, replicas: &Replicas, survey: &Survey) -> Vec<Change> {
+    /// What the map should be told. `busy` is the part of the time for which the protocol thread works.
+    pub fn finish(
+        &mut self,
+        context: &Context,
+        replicas: &Replicas,
+        survey: &Survey,
+        busy: f64,
+    ) -> Vec<Change> {
         self.awaits_store = false;
         let (map, now) = (&context.map, context.now());
-        let autopilot = map.settings().autopilot;
+        let (autopilot, limits) = (map.settings().autopilot, map.limits());
         let was_filling = map.member(context.me).is_some_and(|me| me.room.filling);
         let needed = if was_filling { FREE_PERCENT.1 } else { FREE_PERCENT.0 };
-        let filling =
-            autopilot.is_on() && (survey.free_percent < needed || context.node.headroom < Headroom::Ample);
+        let filling = autopilot.is_on()
+            && (survey.free_bytes < survey.disk_bytes / 100 * needed
+                || context.node.headroom < Headroom::Ample);
         let mut changes =
             Vec::from_iter((filling != was_filling).then_some(Change::Filling(context.me, filling)));
+        changes.extend(condition::disk_news(context, survey, filling));
 
         for (&id, reading) in &mut self.readings {
-            let unchanged = |range: &&std::sync::Arc<Range>| {
+            let unchanged = |range: &&Arc<Range>| {
                 range.span == reading.span && range.step().is_none() && range.replicas().contains(&context.me)
             };
             let Some(range) = map.range(id).filter(unchanged) else { continue };
             let size = survey.sizes.iter().find(|size| size.span == reading.span);
             reading.gauge.usage.bytes = size.map_or(reading.gauge.usage.bytes, |size| size.bytes);
-            let (known, small_and_cold) = (map.gauge(id), autopilot.is_small_and_cold(reading.gauge.usage));
-            reading.small_and_cold_since =
-                small_and_cold.then(|| reading.small_and_cold_since.unwrap_or(now));
+            let (known, usage, replica) = (map.gauge(id), reading.gauge.usage, replicas.get(id));
+            let is_narrow = limits.is_narrow(map, range, usage);
+            reading.narrow_since = is_narrow.then(|| reading.narrow_since.unwrap_or(now));
+            // A split or a merge would wait for such an attempt, and no repair of the range could begin until then.
+            let is_stuck = || replica.has_attempt_older_than(context, context.timing.gossip * PERIODS);
             let long_enough = |since| known.dormant || now - since >= autopilot.merge_after;
-            reading.gauge.dormant = autopilot.merge && reading.small_and_cold_since.is_some_and(long_enough);
-            let cut = reading.choose_cut(context, replicas.get(id), size, autopilot.range_max);
+            reading.gauge.dormant =
+                autopilot.merge && reading.narrow_since.is_some_and(long_enough) && !is_stuck();
+            let part =
+                known.usage.load as f64 / map.usage(context.me).load.max(known.usage.load).max(1) as f64;
+            let cut = reading.choose_cut(context, replica, size, &limits, busy * part);
+            let is_overdue = usage.bytes / 2 > limits.bytes_max;
+            let cut = cut.filter(|_| (is_overdue || has_ready_replicas(context, range)) && !is_stuck());
 
             let (current, gauge) = (range.current[0].id, reading.gauge);
             let capacity = range.replicas().iter().filter_map(|&node| map.member(node)?.room.capacity).min();
@@ -148,12 +171,17 @@ impl Reading {
         context: &Context,
         replica: &Replica,
         size: Option<&Size>,
-        max: Usage,
+        limits: &Limits,
+        thread_share: f64,
     ) -> Option<Key> {
         let Gauge { usage, guessed, indivisible, .. } = self.gauge;
-        let (large, hot) = (usage.bytes > max.bytes, usage.load > max.load && !guessed);
+        self.surveys_over =
+            if usage.bytes > limits.split.bytes { self.surveys_over.saturating_add(1) } else { 0 };
+        let (large, hot) =
+            (usage.bytes > limits.bytes_max, limits.is_too_busy(usage.load, thread_share) && !guessed);
+        let is_due = large || self.surveys_over >= SURVEYS_OVER_MIN;
         let (earlier, newest) = std::mem::take(&mut self.sample);
-        if large || hot {
+        if is_due || hot {
             let extents =
                 replica.records().extents_after(&context.journal, newest).take(EXTENTS_SAMPLED).collect();
             self.sample = (Sample(extents), replica.records().newest_attempt());
@@ -161,7 +189,7 @@ impl Reading {
         let later = &self.sample.0;
         let (measured, sampled) =
             (large && size.is_some(), hot && !earlier.0.is_empty() && !later.0.is_empty());
-        let cut = size.and_then(|size| cut::by_bytes(&size.cuts, later));
+        let cut = size.filter(|_| is_due).and_then(|size| cut::by_bytes(&size.cuts, later));
         let cut = cut.or_else(|| sampled.then(|| cut::by_load(&earlier, later))?);
         // A verdict stands until there is new evidence.
         self.gauge.indivisible = match cut {
@@ -173,6 +201,14 @@ impl Reading {
         };
         cut
     }
+}
+
+/// A replica that misses a split cannot replay what follows it, and must copy both halves instead.
+fn has_ready_replicas(context: &Context, range: &Range) -> bool {
+    range.replicas().iter().all(|&node| {
+        let is_ready = |member: &Arc<Member>| !member.is_away() && !member.room.condition.lacks_memory;
+        context.map.member(node).is_some_and(is_ready) && !context.is_absent(node)
+    })
 }
 
 /// The first replica that is up, counting from a different one for each range.

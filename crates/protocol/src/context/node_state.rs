@@ -21,6 +21,8 @@ pub(crate) struct NodeState {
     pub links: Links,
     pub quotas: Quotas,
     pub headroom: Headroom,
+    /// The node's memory has no room for more ranges.
+    pub lacks_memory: bool,
     /// When what the node has taken on comes to more than this, the headroom is at most tight.
     pub intake_limit_bytes: u64,
     /// Of the blocks that have yet to be written to the backlog.
@@ -43,6 +45,7 @@ impl NodeState {
             links: Links::default(),
             quotas: Quotas::default(),
             headroom: Headroom::Ample,
+            lacks_memory: false,
             intake_limit_bytes: u64::MAX,
             spilling_bytes: 0,
             stranded: vec![],

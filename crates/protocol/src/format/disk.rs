@@ -147,7 +147,8 @@ pub enum ReadWork {
 pub struct Survey {
     pub sizes: Vec<Size>,
     /// Of the disk that the store is on.
-    pub free_percent: u8,
+    pub disk_bytes: u64,
+    pub free_bytes: u64,
 }
 
 /// How much room a node's disk has left, from the least to the most.

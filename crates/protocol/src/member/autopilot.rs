@@ -13,7 +13,7 @@ use tessera_map::{Change, Health, Labels, placement};
 use tessera_model::{Epoch, Instant, NodeId};
 
 use super::Member;
-use crate::cluster::survey::{CapacityMeter, Surveyor};
+use crate::cluster::survey::{CapacityMeter, ConditionWatch, Surveyor};
 use crate::format::disk::Survey;
 
 /// Findings that wait for an epoch, and suspects that wait for a verdict. More are dropped.
@@ -39,6 +39,7 @@ pub(super) struct Pilot {
     pub labels: Labels,
     surveyor: Surveyor,
     capacity: CapacityMeter,
+    condition: ConditionWatch,
     /// The epoch at each of the last steps, newest first. Until a node has run for all of them, every move is recent.
     epochs: VecDeque<(Instant, Epoch)>,
     /// Peers that do not answer, and for how many gossip periods they have not.
@@ -85,6 +86,7 @@ impl Member {
             epochs.push_front((context.now(), context.map.epoch()));
         }
         let mut findings = Vec::from_iter(self.pilot.capacity.read(context));
+        findings.extend(self.pilot.condition.read(context, &self.replicas));
         let is_up = |node| context.map.member(node).is_some_and(|member| member.health == Health::Up);
         if !is_up(context.me) {
             findings.push(Change::Health(context.me, Health::Up));
@@ -120,7 +122,8 @@ impl Member {
     }
 
     pub(super) fn on_surveyed(&mut self, survey: &Survey) {
-        let findings = self.pilot.surveyor.finish(&self.context, &self.replicas, survey);
+        let findings =
+            self.pilot.surveyor.finish(&self.context, &self.replicas, survey, self.pilot.capacity.busy());
         self.request_changes(findings);
     }
 

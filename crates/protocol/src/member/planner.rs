@@ -108,6 +108,8 @@ impl Member {
                 | Change::Divide(..)
                 | Change::Health(..)
                 | Change::Filling(..)
+                | Change::Disk(..)
+                | Change::Condition(..)
                 | Change::Capacity(..) => self.on_finding(change),
                 Change::ReplaceLagging(current, node) => {
                     let context = &mut self.context;

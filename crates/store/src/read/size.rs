@@ -20,7 +20,8 @@ pub fn survey(rows: &Rows, spans: Vec<Span>, halve_above: u64) -> Result<Survey,
         Ok(Size { span, bytes, cuts })
     };
     let sizes = spans.into_iter().map(size).collect::<Result<_, Error>>()?;
-    Ok(Survey { sizes, free_percent: rows.tables.space()?.free_percent() })
+    let space = rows.tables.space()?;
+    Ok(Survey { sizes, disk_bytes: space.size_bytes, free_bytes: space.free_bytes })
 }
 
 /// The keys that are met on the way to the span's middle, and to that of its values alone. The second

@@ -6,7 +6,7 @@ use std::fmt;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tessera_api::name_of;
-use tessera_map::placement::outage;
+use tessera_map::placement::{outage, troubles};
 use tessera_map::{Indivisible, Map, Range};
 use tessera_model::{Epoch, RangeId};
 
@@ -21,6 +21,8 @@ pub struct AutopilotStatus {
     paused: Vec<&'static str>,
     /// Why it neither repairs nor balances for now.
     holding_back: Option<String>,
+    /// The nodes near which it neither balances nor merges for now, each with the reason.
+    waits_for: Vec<String>,
     replica_sets: usize,
     /// The last of each range, newest first.
     past_moves: Vec<PastMove>,
@@ -51,6 +53,10 @@ impl AutopilotStatus {
             on: autopilot.is_on(),
             paused: parts.into_iter().filter(|(_, on)| !on).map(|(name, _)| name).collect(),
             holding_back: outage(map).filter(|_| autopilot.is_on()).map(|outage| outage.to_string()),
+            waits_for: troubles(map)
+                .filter(|_| autopilot.balance || autopilot.merge)
+                .map(|(member, trouble)| format!("{} {trouble}", member.profile.name))
+                .collect(),
             replica_sets: map.replica_sets(),
             past_moves,
         }
@@ -110,6 +116,14 @@ impl fmt::Display for AutopilotStatus {
             ),
             None if self.paused.is_empty() => write!(f, "autopilot on"),
             None => write!(f, "autopilot on, with {} paused", self.paused.join(" and ")),
+        }?;
+        match &self.waits_for[..] {
+            [first, rest @ ..] if self.holding_back.is_none() => {
+                let others =
+                    if rest.is_empty() { String::new() } else { format!(", and for {} more", rest.len()) };
+                write!(f, "; some balancing waits while {first}{others}")
+            }
+            _ => Ok(()),
         }
     }
 }

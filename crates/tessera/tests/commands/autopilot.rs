@@ -43,6 +43,37 @@ fn a_busy_range_is_split_and_merged_again_when_it_has_cooled() {
     eventually("the ranges are merged", || (dev.ranges().len() == 2).then_some(()));
 }
 
+#[test]
+fn busy_ranges_on_different_nodes_are_merged_but_not_across_an_operators_boundaries() {
+    let dev = Dev::start("--nodes 6 --ranges 40 --split-at acct/1 --autopilot -- --gossip 100ms");
+    for key in ["acct/50000000", "acct/50000001"] {
+        dev.run(&format!("range split {key}")).succeeds();
+    }
+    dev.run("settings --merge-after 0s --ranges-per-node 2").succeeds();
+    eventually("there are two ranges for each node", || {
+        dev.run("bench transfer --accounts 1000 --rate 200 --seconds 3 --timeout 60").succeeds();
+        (dev.ranges().len() <= 6 * 2 + 1).then_some(())
+    });
+    let kept = dev.ranges().into_iter().filter(|range| range["kept"] == true);
+    assert_eq!(
+        Vec::from_iter(kept.map(|range| range["start"].clone())),
+        ["acct/1", "acct/50000000", "acct/50000001"]
+    );
+}
+
+#[test]
+fn the_limits_on_ranges_are_the_autopilots_until_an_operator_sets_them() {
+    let dev = Dev::start("--nodes 3 --ranges 1");
+    let limits = |flags: &str| {
+        let settings = dev.json(&format!("settings {flags}"));
+        ["range_bytes_max", "range_bytes_auto", "range_load_auto"].map(|name| settings[name].to_string())
+    };
+    assert_eq!(limits("--range-load 500"), ["268435456", "true", "false"]);
+    assert_eq!(limits("--range-size 1GiB --range-load auto"), ["1073741824", "false", "true"]);
+    assert_eq!(limits("--range-size auto"), ["268435456", "true", "true"]);
+    dev.refuses("settings --range-size 0", 2, "must be positive");
+}
+
 /// Writes until the only range is found to be beyond help, and returns the text of `status`.
 fn write_until_indivisible(setting: &str, limit: &str, key: impl Fn(u32) -> String) -> String {
     let dev = Dev::start("--nodes 3 --ranges 1 -- --gossip 100ms");

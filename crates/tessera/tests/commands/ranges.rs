@@ -22,7 +22,7 @@ fn a_range_is_split_moved_apart_and_merged_again() {
 
 #[test]
 fn a_refusal_gives_its_reason_and_changes_nothing() {
-    let dev = Dev::start("--nodes 3 --ranges 2");
+    let dev = Dev::start("--nodes 3 --ranges 1 --split-at acct/50000000");
     dev.refuses("range move 9 --from n1 --to n2", 4, "there is no range 9");
     dev.refuses("range move 1 --from n1 --to n9", 4, "there is no node n9");
     dev.refuses("range move 1 --from n1 --to n2", 4, "n2 is already a replica of range 1");

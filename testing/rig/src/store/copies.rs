@@ -16,7 +16,7 @@ pub struct Staged {
 impl Store {
     pub fn survey(spans: Vec<Span>) -> Completion {
         let sizes = spans.into_iter().map(|span| Size { span, bytes: RANGE_BYTES, cuts: vec![] }).collect();
-        Completion::Surveyed(Survey { sizes, free_percent: 100 })
+        Completion::Surveyed(Survey { sizes, disk_bytes: 1 << 40, free_bytes: 1 << 40 })
     }
 
     /// The whole span is one chunk.

@@ -133,11 +133,16 @@ fn a_drain_ends_although_the_first_planner_cannot_reach_the_only_receiver() {
 #[test]
 fn a_planner_that_cannot_write_leaves_even_the_optional_work_to_the_next() {
     let mut plan = plan(&[&[1, 2, 3]]);
-    plan.settings.autopilot =
-        Autopilot { merge: true, merge_after: ms(5000), ranges_per_node_min: 0, ..Autopilot::OFF };
+    plan.settings.autopilot = Autopilot {
+        merge: true,
+        split: true,
+        merge_after: ms(5000),
+        ranges_per_node_min: 0,
+        ..Autopilot::OFF
+    };
     let mut cluster = with_data(plan);
     cluster.cut(&[8], &[1, 2, 3, 4, 5, 6, 7, 10, 11, 12]);
-    cluster.propose(OPERATOR, Change::Split(Key::new("k0.m")));
+    cluster.propose(OPERATOR, Change::Divide(cluster.map().range_of(b"k0").current[0].id, Key::new("k0.m")));
     cluster.run_until(|cluster| cluster.map().ranges().count() == 3);
     cluster.run_until(|cluster| cluster.map().ranges().count() == 2);
     cluster.finish();

@@ -46,15 +46,22 @@ impl CapacityMeter {
         let is_idle = std::mem::replace(&mut self.applied, applied) == applied;
         let passed = context.now() - std::mem::replace(&mut self.since, context.now());
         let worked = std::mem::take(&mut self.worked).min(passed);
-        if is_idle || worked.is_zero() || !map.settings().autopilot.balance {
+        if is_idle || worked.is_zero() {
             self.samples.clear();
             return None;
         }
         let load: u64 = map.held_by(context.me).map(|range| map.gauge(range.id).usage.load).sum();
         let sample = Sample { load: load.max(1) as f64, busy: worked.div_duration_f64(passed) };
         let is_asked = || map.members().any(|member| member.room.capacity.is_some());
-        let capacity = self.add(sample)?.news(map.member(context.me)?.room.capacity, is_asked)?;
+        let median = self.add(sample).filter(|_| map.settings().autopilot.balance)?;
+        let capacity = median.news(map.member(context.me)?.room.capacity, is_asked)?;
         Some(Change::Capacity(context.me, capacity))
+    }
+
+    /// The least part of any recent period for which the thread has worked.
+    pub fn busy(&self) -> f64 {
+        let least = self.samples.iter().map(|sample| sample.busy).reduce(f64::min);
+        least.filter(|_| self.samples.len() == SAMPLES).unwrap_or(0.0)
     }
 
     fn add(&mut self, sample: Sample) -> Option<Sample> {

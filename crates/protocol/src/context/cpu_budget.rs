@@ -29,7 +29,7 @@ impl Chore {
     /// Roughly, and with what the piece makes other nodes do, unless they are charged for that themselves.
     fn cost(self, bytes: usize) -> Duration {
         let nanos_per_byte = match self {
-            Self::Replay => 60,
+            Self::Replay => 25,
             Self::Blocks | Self::Proof => 5,
             Self::Summaries | Self::Scan => 12,
             Self::Copy | Self::Base | Self::Comparison => 20,

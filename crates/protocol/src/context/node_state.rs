@@ -1,5 +1,7 @@
 //! The state of which a node has only one, since it follows one sequence of incarnations or packets, or describes one disk.
 
+use std::collections::VecDeque;
+
 use tessera_model::{Instant, NodeId, RangeId};
 
 use super::Context;
@@ -29,6 +31,8 @@ pub(crate) struct NodeState {
     pub spilling_bytes: usize,
     /// The ranges in which this node can see no attempt through.
     pub stranded: Vec<(RangeId, Plight)>,
+    /// The peers that were probed, and have neither answered nor been found quiet. Each has the time of the last look at it.
+    pub probed: VecDeque<(Instant, NodeId)>,
     pub(super) disturbed_at: Instant,
     pub(super) resumed_at: Instant,
     pub(super) cpu: CpuBudget,
@@ -49,6 +53,7 @@ impl NodeState {
             intake_limit_bytes: u64::MAX,
             spilling_bytes: 0,
             stranded: vec![],
+            probed: VecDeque::new(),
             disturbed_at: now,
             resumed_at: now,
             cpu: CpuBudget::default(),

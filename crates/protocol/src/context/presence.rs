@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use tessera_map::Nodes;
 use tessera_model::{IncarnationId, Instant, NodeId, Now, RangeId};
 
 use super::Context;
@@ -82,6 +83,23 @@ impl Context {
         let silence = self.silence(node);
         silence >= self.timing.quiet_after(self.round_trip(node))
             && silence >= self.timing.quiet_after((self.lag_of(node) + self.lag_of(self.me)) * 2)
+    }
+
+    /// The peers that have become quiet since the last call. All that waits for one can then go on at once, as if its
+    /// connection had broken. This has no timer, since a node that waits for anything has turns.
+    pub fn take_newly_quiet(&mut self) -> Nodes {
+        let (now, pause, mut quiet) = (self.now(), self.timing.silence_recheck(), Nodes::new());
+        while let Some((_, node)) = self.node.probed.pop_front_if(|(looked_at, _)| now - *looked_at >= pause)
+        {
+            if !self.node.links.liveness(node).is_some_and(Liveness::owes_echo) || quiet.contains(&node) {
+                continue;
+            } else if !self.is_quiet(node) {
+                self.node.probed.push_back((now, node));
+            } else if self.silence(node) < Duration::MAX {
+                quiet.push(node);
+            }
+        }
+        quiet
     }
 
     /// Not worth starting an attempt that needs it.

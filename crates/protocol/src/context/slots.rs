@@ -228,6 +228,26 @@ impl Table {
         self.pin_with(owner, hash(&self.hasher, cell), cell, CellView::to_cell)
     }
 
+    /// The same for many cells, whose places in the index are fetched from memory together.
+    fn pin_all<'a>(
+        &mut self,
+        owner: Tenant,
+        mut cells: impl Iterator<Item = CellView<'a>>,
+        pins: &mut Vec<SlotId>,
+    ) {
+        loop {
+            let run = cells.by_ref().take(SLOTS_AHEAD).map(|cell| (cell, self.warm_hash(cell)));
+            let run = SmallVec::<[_; SLOTS_AHEAD]>::from_iter(run);
+            if run.is_empty() {
+                return;
+            }
+            run.iter().for_each(|_| _ = self.release_stored());
+            pins.extend(
+                run.into_iter().map(|(cell, hash)| self.pin_with(owner, hash, cell, CellView::to_cell)),
+            );
+        }
+    }
+
     /// The footprint must have no pins.
     fn pin_body(&mut self, owner: Tenant, body: &Body, footprint: &mut Footprint) {
         if body.has_scans() {

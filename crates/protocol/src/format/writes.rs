@@ -152,27 +152,38 @@ impl Writes {
         if self.tallied().next().is_none() {
             return misfits;
         }
-        let (mut anew, mut last) = (Self::with_capacity(self.0.len()), None);
         // Several riders may add to one key.
         let mut sums = BTreeMap::<&[u8], Row>::new();
+        let anew = self.with_sums(|version, write| {
+            let (key, delta) = (write.cell.key(), write.delta?);
+            let before = sums.remove(key).map(Some).or_else(|| row(write.cell))?;
+            let sum = sum(before.as_ref(), delta, version);
+            match &sum {
+                Some(row) => _ = sums.insert(key, row.clone()),
+                None => misfits.push(Key::new(key)),
+            }
+            sum
+        });
+        *self = anew;
+        misfits
+    }
+
+    /// Shows `sum` each write in turn, with the version of its transaction. It may give another row for a tally.
+    #[inline]
+    pub(crate) fn with_sums<'a>(&'a self, mut sum: impl FnMut(Version, Write<'a>) -> Option<Row>) -> Self {
+        let (mut anew, mut last) = (Self::with_capacity(self.0.len()), None);
         for (version, write) in self.by_transaction() {
             if last.replace(version) != Some(version) {
                 anew.begin(version);
             }
-            let key = write.cell.key();
-            let mut before = || sums.remove(key).map(Some).or_else(|| row(write.cell));
-            let sum = write.delta.and_then(|delta| Some(sum(before()?.as_ref(), delta, version)));
-            misfits.extend((sum == Some(None)).then(|| Key::new(key)));
-            match sum.flatten() {
+            match sum(version, write) {
                 Some(row) => {
-                    anew.push(version, Write { delta: write.delta, ..Write::of(write.cell, Some(&row)) });
-                    sums.insert(key, row);
+                    anew.push(version, Write { delta: write.delta, ..Write::of(write.cell, Some(&row)) })
                 }
                 None => anew.push(version, Write { version, ..write }),
             }
         }
-        *self = anew;
-        misfits
+        anew
     }
 }
 

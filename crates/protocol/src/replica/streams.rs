@@ -28,10 +28,12 @@ use super::group::Group;
 use crate::context::Context;
 use crate::context::report::Event;
 use crate::format::floor::{Fence, Fences};
-use crate::format::message::Notice;
+use crate::format::message::{Notice, Progress};
 
 /// A stream that is held up behind this many notices is cheaper to begin again.
 const NOTICES_MAX: usize = 1 << 20;
+/// So many bodies are cheaper to fetch than to wait for a block.
+const FETCHES_FEW: usize = 32;
 
 /// One for each holder. A replica hears itself as it hears the others, once its word is synced.
 pub(super) struct Streams(Vec<Stream>);
@@ -169,7 +171,7 @@ impl Streams {
     }
 
     pub fn lack_many_bodies(&self) -> bool {
-        self.0.iter().any(|stream| stream.notices.len() > listener::FETCHES_FEW)
+        self.0.iter().any(|stream| stream.notices.len() > FETCHES_FEW)
     }
 
     pub fn are_followed(&self) -> bool {
@@ -196,6 +198,20 @@ impl Streams {
             }
             _ => false,
         })
+    }
+
+    /// It can certify nothing for lack of old bodies, whose effects a block will bring. None brings an attempt that is stuck.
+    pub fn await_blocks(&self, context: &Context, group: &Group, floors: &FloorTracker) -> bool {
+        let is_stuck = |stream: &Stream| match (stream.notices.front(), floors.report_of(stream.node)) {
+            (Some(&Notice::Witnessed { id, .. }), Some(Progress { reached, .. })) => {
+                id.attempt.time < reached.of(id.generation).bound && !reached.covers(id)
+            }
+            _ => false,
+        };
+        let is_far_back = |node| {
+            self.of(node).is_some_and(|it| it.notices.len() > FETCHES_FEW) && !self.is_flowing(context, node)
+        };
+        !group.quorum(|node| !is_far_back(node)) && !self.0.iter().any(is_stuck)
     }
 
     /// The highest mark of one kind that the fences of a quorum have, as far as their streams are followed.

@@ -114,6 +114,21 @@ impl Slots {
         self.table_mut(owner.lane()).pin(owner.tenant, cell)
     }
 
+    pub fn pin_all<'a>(
+        &mut self,
+        owner: Owner,
+        cells: impl Iterator<Item = CellView<'a>>,
+        pins: &mut Vec<SlotId>,
+    ) {
+        self.table_mut(owner.lane()).pin_all(owner.tenant, cells, pins);
+    }
+
+    #[inline]
+    pub fn find(&self, owner: Owner, cell: CellView) -> Option<SlotId> {
+        let table = self.table(owner.lane());
+        table.find_hashed(owner.tenant, table.warm_hash(cell), cell)
+    }
+
     pub fn pin_body(&mut self, owner: Owner, body: &Body, footprint: &mut Footprint) {
         self.table_mut(owner.lane()).pin_body(owner.tenant, body, footprint);
     }

@@ -10,6 +10,11 @@ impl Timing {
         (round_trip * 2).min(self.straggler).max(self.quiet / 2).max(self.round * 3)
     }
 
+    /// How often a busy node looks whether that has come about.
+    pub(crate) fn silence_recheck(&self) -> Duration {
+        self.quiet / 16
+    }
+
     /// After this, no attempt is begun that needs it. That refuses clients, so it takes more than one hiccup.
     pub(crate) fn absent_after(&self) -> Duration {
         (self.quiet * 5).min(self.straggler)

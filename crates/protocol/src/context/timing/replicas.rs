@@ -91,6 +91,11 @@ impl Timing {
         (took * 2).min(self.learner * 3)
     }
 
+    /// For how long a passive replica keeps a request for a vote. It has found a failed peer quiet by then.
+    pub(crate) fn passed_over_memory(&self) -> Duration {
+        self.vote_patience() * 2
+    }
+
     /// The pause before another copy is asked for.
     pub(crate) fn copy_retry_pause(&self) -> Duration {
         self.quiet

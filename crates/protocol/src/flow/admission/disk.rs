@@ -27,8 +27,13 @@ impl Context {
             || self.node.headroom == Headroom::Exhausted
     }
 
-    /// Otherwise another node would answer a client sooner.
+    /// Otherwise another node would answer a client sooner. A call that is open when the node falls silent holds its keys until it
+    /// is recovered, so none begins just before that.
     pub fn is_fit_to_coordinate(&self) -> bool {
-        !self.node.quotas.is_replaying(self.now()) && !self.disk_has_stalled()
+        let answered_at = self.now() + self.timing.vote_patience();
+        let stalls_first = |since| answered_at - since >= self.timing.stalled_sync();
+        !self.node.quotas.is_replaying(self.now())
+            && !self.disk_has_stalled()
+            && !self.journal.syncing_since().is_some_and(stalls_first)
     }
 }

@@ -16,7 +16,8 @@ pub(super) enum Lateness {
     Unexplained(Duration),
 }
 
-/// Lag explains no broken connection, and the system range is never kept waiting.
+/// Lag explains no broken connection, and a peer is quiet only once it has had the time that its lag explains. A coordinator's last
+/// word of another range does stand, since a recovery would need that range. The system range is never kept waiting.
 pub(super) fn lateness(
     context: &Context,
     evidence: Evidence,
@@ -31,6 +32,8 @@ pub(super) fn lateness(
     let ranges =
         || route.partners(id.generation).chain([id.generation]).filter_map(|id| context.map.electorate(id));
     let lag = ranges().map(|range| context.quorum_lag(range)).fold(context.lag_of(context.me), Ord::max);
+    let is_lost = context.is_quiet(coordinator);
+    let lag = if is_lost { Duration::ZERO } else { lag };
     let explained = timing.explained_age(lag.max(reported_lag(context, id, route, work)));
     if age < explained {
         return Lateness::Excused((explained - age).min(timing.crowding_memory()));
@@ -44,7 +47,7 @@ pub(super) fn lateness(
     let is_crowded = || ranges().flat_map(Electorate::holders).any(|&node| context.is_crowded(node));
     let is_harmless = (age < timing.held_age() || age < timing.harmless_age() && is_crowded())
         && !context.is_disturbed_since(work.since)
-        && !context.is_quiet(coordinator)
+        && !is_lost
         && !holds_up_others();
     if is_harmless {
         Lateness::Excused(timing.tick().max(timing.round * 4))

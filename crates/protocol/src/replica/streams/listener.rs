@@ -2,7 +2,7 @@
 
 use tessera_model::{NodeId, Timestamp};
 
-use super::{State, Streams};
+use super::{FETCHES_FEW, State, Streams};
 use crate::context::Context;
 use crate::format::attempt::ShareId;
 use crate::format::message::{Message, Notice, ToRange, ToShare};
@@ -13,7 +13,6 @@ use crate::replica::records::Records;
 
 /// How far into a stream one tick looks for missing bodies.
 const FETCHES_MAX: usize = 4096;
-pub(super) const FETCHES_FEW: usize = 32;
 
 /// The streams, together with the parts that their notices concern.
 pub(in crate::replica) struct Listener<'a> {

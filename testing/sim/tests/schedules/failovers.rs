@@ -1,0 +1,280 @@
+//! A failure or a return under load costs payments milliseconds. A story names the mutants that it catches.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessera_model::{Key, Operation};
+use tessera_protocol::report::{Condition, Event};
+use tessera_sim::{LanePlan, Parcel, Trace};
+
+use super::*;
+
+/// Few and wide, on six nodes in three zones. Node 5 is the first of one range, and 6 of another.
+const RANGES: [[u32; 3]; 4] = [[1, 3, 5], [2, 4, 6], [5, 1, 3], [6, 2, 4]];
+/// About what a packet waits for a node near its peak.
+const HOP: Duration = ms(4);
+/// When a client gives up on a silent node, and sends its calls to the next.
+const CLIENT_PATIENCE: u64 = 50;
+
+struct Payment {
+    range: usize,
+    began: Duration,
+    /// The node and the call of its last sending.
+    sent: (u32, usize),
+}
+
+/// Each range gets a payment every 4 ms. A third go to its busiest account, and a fifth to that of another range.
+struct Bank {
+    cluster: Script,
+    now: Duration,
+    count: usize,
+    open: Vec<Payment>,
+    /// The nodes that the client avoids.
+    shunned: Vec<u32>,
+    longest_wait: Duration,
+}
+
+impl Bank {
+    fn new() -> Self {
+        let ranges = RANGES.each_ref().map(|it| &it[..]);
+        let plan = Plan { tallies: true, backlog_bytes: 1 << 30, lanes: LanePlan::Fixed(2), ..plan(&ranges) };
+        let mut cluster = Script::traced(plan, Trace::default());
+        (1..=6).for_each(|machine| cluster.delay(machine, HOP));
+        let (now, open, shunned, longest_wait) = Default::default();
+        let mut bank = Self { cluster, now, count: 0, open, shunned, longest_wait };
+        bank.pay(600);
+        bank
+    }
+
+    /// Returns the longest wait of the payments that were answered meanwhile, or are still open.
+    fn pay(&mut self, millis: u64) -> Duration {
+        for _ in 0..millis {
+            self.begin();
+            self.cluster.run_for(ms(1));
+            self.now += ms(1);
+            std::mem::take(&mut self.open).into_iter().for_each(|payment| self.attend(payment));
+        }
+        std::mem::take(&mut self.longest_wait)
+    }
+
+    fn begin(&mut self) {
+        self.count += 1;
+        let (turn, range) = (self.count / RANGES.len(), self.count % RANGES.len());
+        let payee = match turn {
+            _ if turn % 5 == 0 => format!("k{}.hot", (range + 1 + turn / 5 % 3) % RANGES.len()),
+            _ if turn % 3 == 0 => format!("k{range}.hot"),
+            _ => format!("k{range}.payee{}", turn % 7),
+        };
+        let adds = [(format!("k{range}.payer{}", turn % 11), -1), (payee, 1)];
+        let adds = adds.map(|(key, delta)| Operation::QuietAdd(Key::new(key), delta));
+        let node = self.trusted(RANGES[range].into_iter());
+        let sent = (node, self.cluster.write(node, vec![], adds.into()));
+        self.open.push(Payment { range, began: self.now, sent });
+    }
+
+    fn attend(&mut self, mut payment: Payment) {
+        self.longest_wait = self.longest_wait.max(self.now - payment.began);
+        let (node, call) = payment.sent;
+        match self.cluster.reply(call) {
+            Some(Ok(_)) => return,
+            None if !self.shunned.contains(&node) => {}
+            _ => {
+                let in_turn = RANGES[payment.range].into_iter().cycle();
+                let next = self.trusted(in_turn.skip_while(|&it| it != node).skip(1));
+                payment.sent = (next, self.cluster.submit(next, self.cluster.request(call)));
+            }
+        }
+        self.open.push(payment);
+    }
+
+    fn trusted(&self, mut nodes: impl Iterator<Item = u32>) -> u32 {
+        nodes.find(|node| !self.shunned.contains(node)).unwrap()
+    }
+
+    /// The longest wait in the half second after these nodes have fallen silent.
+    fn wait_after_silence_of(&mut self, nodes: &[u32]) -> Duration {
+        let first = self.pay(CLIENT_PATIENCE);
+        self.shunned = nodes.to_vec();
+        first.max(self.pay(450))
+    }
+
+    /// Kills 5 for so long, and starts it again.
+    fn leave_out(&mut self, millis: u64) {
+        self.cluster.kill(5);
+        self.shunned = vec![5];
+        self.pay(millis);
+        self.cluster.start(5);
+    }
+
+    fn count_messages(&mut self, test: impl Fn(&Parcel, &Message) -> bool + 'static) -> Rc<Cell<usize>> {
+        let count = Rc::new(Cell::new(0));
+        let sum = count.clone();
+        self.cluster.discard(move |parcel| {
+            sum.set(sum.get() + parcel.envelope.messages().filter(|it| test(parcel, it)).count());
+            false
+        });
+        count
+    }
+
+    fn has_behind(&self, machine: u32) -> bool {
+        self.cluster.report(machine).ranges.iter().any(|range| range.condition != Condition::Current)
+    }
+
+    /// Returns how long that has taken.
+    fn pay_until(&mut self, test: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.now;
+        while !test(self) {
+            assert!(self.now - began < ms(5000), "it never came about");
+            self.pay(5);
+        }
+        self.now - began
+    }
+
+    fn finish(mut self) {
+        (1..=6).for_each(|machine| self.cluster.delay(machine, Duration::ZERO));
+        self.cluster.finish();
+    }
+}
+
+#[track_caller]
+fn assert_within(wait: Duration, millis: u64) {
+    println!("WAIT {} {wait:?}", std::panic::Location::caller());
+    assert!(wait <= ms(millis), "{wait:?}");
+}
+
+#[test]
+fn no_payment_waits_long_when_a_node_or_a_zone_is_killed() {
+    for victims in [&[5][..], &[5, 6]] {
+        let mut bank = Bank::new();
+        victims.iter().for_each(|&victim| bank.cluster.kill(victim));
+        bank.shunned = victims.to_vec();
+        assert_within(bank.pay(500), 60);
+        bank.finish();
+    }
+}
+
+/// The longest are the payments that the node had begun, and they have waited for some time when it fails.
+#[test]
+fn no_payment_waits_long_when_a_node_freezes_or_is_cut_off() {
+    let faults: [fn(&mut Script); 2] = [|it| it.pause(5, ms(1000)), |it| _ = it.isolate(&[5])];
+    for fault in faults {
+        let mut bank = Bank::new();
+        fault(&mut bank.cluster);
+        assert_within(bank.wait_after_silence_of(&[5]), 100);
+        bank.finish();
+    }
+}
+
+/// `stalled-with-calls-open`. It goes on coordinating for most of a second, and has ended its calls when it falls silent.
+#[test]
+fn no_payment_waits_long_when_a_disk_stalls() {
+    let mut bank = Bank::new();
+    bank.cluster.stall_journal(5, ms(2000));
+    assert_within(bank.pay(1500), 50);
+    bank.finish();
+}
+
+/// `quiet-unnoticed`, `quiet-explained-by-lag`. The lag alone would explain 320 ms.
+#[test]
+fn a_node_that_freezes_while_its_peers_lag_holds_its_keys_no_longer_than_its_silence_shows() {
+    let mut bank = Bank::new();
+    (1..=6).for_each(|machine| bank.cluster.report_wait(machine, ms(20)));
+    bank.pay(100);
+    bank.cluster.pause(5, ms(1000));
+    assert_within(bank.wait_after_silence_of(&[5]), 240);
+    bank.finish();
+}
+
+/// `rejoining-asks`, `rejoining-coordinates`.
+#[test]
+fn a_node_that_returns_asks_about_no_attempt_and_coordinates_none_until_it_keeps_up() {
+    let mut bank = Bank::new();
+    bank.leave_out(3000);
+    bank.pay_until(|bank| bank.cluster.count(Event::BlockReplayed) > 0);
+    let questions = bank.count_messages(|parcel, message| {
+        parcel.from.0 == 5 && matches!(message, Message::Share(_, ToShare::Ask { .. }))
+    });
+    bank.pay_until(|bank| !bank.has_behind(5));
+    let call = bank.cluster.append(5, &["k2"]);
+    bank.pay(1);
+    assert!(matches!(bank.cluster.reply(call), Some(Err(_))));
+    assert_within(bank.pay_until(|bank| !bank.cluster.report(5).behind), 700);
+    println!("ASKS {}", questions.get());
+    assert_eq!(questions.get(), 0);
+    bank.shunned.clear();
+    assert_within(bank.pay(500), 40);
+    bank.finish();
+}
+
+/// Its two replicas have some twenty blocks each to replay, and each takes a round trip of 44 ms.
+fn far_behind() -> Bank {
+    let mut bank = Bank::new();
+    bank.leave_out(8000);
+    bank.cluster.delay(5, ms(40));
+    bank.pay_until(|bank| bank.cluster.count(Event::BlockReplayed) > 0);
+    bank
+}
+
+fn is_vote(message: &Message) -> bool {
+    matches!(message, Message::Proposer(_, tessera_protocol::message::ToProposer::Vote(_)))
+}
+
+/// `passive-only-with-many-ranges`.
+#[test]
+fn a_node_with_few_ranges_leaves_new_attempts_to_the_others_while_it_has_a_long_way() {
+    let mut bank = far_behind();
+    bank.pay(50);
+    let votes = bank.count_messages(|parcel, message| parcel.from.0 == 5 && is_vote(message));
+    bank.pay(100);
+    assert!(bank.has_behind(5));
+    assert_eq!(votes.get(), 0);
+    bank.finish();
+}
+
+/// `passed-over-forgotten`. Their coordinator would send them again only after a quarter of a second.
+#[test]
+fn a_passive_replica_votes_for_what_it_has_just_passed_over_when_a_fellow_freezes() {
+    let mut bank = far_behind();
+    bank.pay(50);
+    bank.cluster.pause(3, ms(1000));
+    let call = bank.cluster.append(1, &["k0"]);
+    let decided = |bank: &Bank| bank.cluster.count(Event::SlowPath);
+    bank.cluster.run_for(ms(50));
+    let before = decided(&bank);
+    bank.cluster.run_for(ms(170));
+    assert!(decided(&bank) > before);
+    assert!(bank.cluster.await_reply(call).is_ok());
+    bank.finish();
+}
+
+/// `blocks-one-at-a-time`.
+#[test]
+fn the_next_blocks_are_fetched_while_one_waits_for_its_rows() {
+    let mut bank = far_behind();
+    bank.cluster.stall_store(5, ms(300));
+    let blocks = bank.count_messages(|parcel, message| {
+        parcel.to.0 == 5 && matches!(message, Message::Range(_, ToRange::Block(_, Some(_))))
+    });
+    bank.pay(290);
+    println!("BLOCKS {}", blocks.get());
+    assert!((6..=10).contains(&blocks.get()), "{}", blocks.get());
+    bank.finish();
+}
+
+/// `blocks-read-past-the-store`.
+#[test]
+fn a_row_that_a_block_has_written_is_not_loaded_until_the_store_has_it() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    let apart = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    cluster.stall_store(3, ms(1500));
+    cluster.lift(apart);
+    cluster.run_until(|cluster| cluster.count(Event::BlockReplayed) > 0);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.stored_value(3, "k0").as_deref(), Some("1,2,3,"));
+    cluster.finish();
+}

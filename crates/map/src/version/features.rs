@@ -60,4 +60,6 @@ features! {
     has_wide_ranges since V10;
     /// Long keys and outcomes are compacted in tiers.
     has_tiers since V10;
+    /// A promise leaves out a vote that the coordinator was never told of.
+    has_untold_votes since V10;
 }

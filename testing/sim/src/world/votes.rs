@@ -2,7 +2,8 @@
 //!
 //! - *Nothing is missing.* It is above every conflicting timestamp that was announced from its disk.
 //! - *Nothing is added.* Once every voter has sent a vote for the id, none has any other to show,
-//!   even if its disk has lost the first.
+//!   even if its disk has lost the first. Only a promise may leave out a bundle's vote that its disk has, and that its
+//!   coordinator is never sent, before or after (B5).
 //!
 //! A slip in either takes several rare things to become a wrong answer, but shows here at once. Both need
 //! a timestamp to count for every cell when the journal will not show its own, so that is checked too.
@@ -40,6 +41,10 @@ pub struct Poll {
     /// Machines that were told in a recollection that it is applied. They may witness it ahead of their
     /// belated votes, since nobody follows their streams until afterwards.
     told: Vec<MachineId>,
+    is_bundle: bool,
+    /// Machines that have sent the coordinator their votes, and those that have left them out of a promise.
+    replied: Vec<MachineId>,
+    withheld: Vec<MachineId>,
 }
 
 impl Poll {
@@ -53,7 +58,9 @@ impl Poll {
             *writes = !matches!(claim.intent, Intent::Peek | Intent::Recall(_));
         }
         let scans = share.body.scans().map(|scan| scan.span).collect();
-        Self { cells, scans, voters, is_over: false, agreed: Nodes::new(), told: vec![] }
+        let (agreed, told, replied, withheld) = Default::default();
+        let is_bundle = share.body.riders().nth(1).is_some();
+        Self { cells, scans, voters, is_over: false, agreed, told, is_bundle, replied, withheld }
     }
 
     fn is_unanimous(&self) -> bool {
@@ -98,7 +105,12 @@ impl World {
     pub fn overhear_votes(&mut self, &Parcel { from, to, ref envelope, .. }: &Parcel) -> Checked {
         for ref message in envelope.messages() {
             match message {
-                &Message::Proposer(id, ToProposer::Vote(at)) => self.hear_vote(from, id, Some(at))?,
+                &Message::Proposer(id, ToProposer::Vote(at)) => {
+                    self.hear_reply(from, id)?;
+                    self.hear_vote(from, id, Some(at))?
+                }
+                &Message::Proposer(id, ToProposer::Promise { ballot, vote: None, .. })
+                    if self.may_withhold(from, id, ballot.round > 0) => {}
                 &Message::Proposer(id, ToProposer::Promise { vote, .. }) => self.hear_vote(from, id, vote)?,
                 Message::Share(id, ToShare::Decide(_) | ToShare::Delegated { .. }) => {
                     self.monitor.polls.get_mut(id).into_iter().for_each(|poll| poll.is_over = true)
@@ -129,6 +141,24 @@ impl World {
         for poll in self.monitor.polls.values_mut().filter(|poll| !poll.is_unanimous()) {
             poll.agreed.retain(|node| Some(*node) != machine.node);
         }
+    }
+
+    fn hear_reply(&mut self, machine: MachineId, id: ShareId) -> Checked {
+        let Some(poll) = self.monitor.polls.get_mut(&id).filter(|poll| poll.is_bundle) else { return Ok(()) };
+        poll.replied.push(machine);
+        if poll.withheld.contains(&machine) {
+            let detail = format!("{machine} tells its vote for {id:?}, which it has left out of a promise");
+            return Err(Breach::new("a withheld vote is told", detail));
+        }
+        Ok(())
+    }
+
+    /// The answer to ballot zero binds nobody.
+    fn may_withhold(&mut self, machine: MachineId, id: ShareId, is_binding: bool) -> bool {
+        let has_vote = self.machines[machine].disk.pledges.votes.contains_key(&id);
+        let poll = self.monitor.polls.get_mut(&id);
+        let poll = poll.filter(|poll| poll.is_bundle && has_vote && !poll.replied.contains(&machine));
+        poll.map(|poll| poll.withheld.extend(is_binding.then_some(machine))).is_some()
     }
 
     fn hear_vote(&mut self, machine: MachineId, id: ShareId, vote: Option<Timestamp>) -> Checked {

@@ -138,7 +138,6 @@ impl Bank {
 
 #[track_caller]
 fn assert_within(wait: Duration, millis: u64) {
-    println!("WAIT {} {wait:?}", std::panic::Location::caller());
     assert!(wait <= ms(millis), "{wait:?}");
 }
 
@@ -199,7 +198,6 @@ fn a_node_that_returns_asks_about_no_attempt_and_coordinates_none_until_it_keeps
     bank.pay(1);
     assert!(matches!(bank.cluster.reply(call), Some(Err(_))));
     assert_within(bank.pay_until(|bank| !bank.cluster.report(5).behind), 700);
-    println!("ASKS {}", questions.get());
     assert_eq!(questions.get(), 0);
     bank.shunned.clear();
     assert_within(bank.pay(500), 40);
@@ -256,7 +254,6 @@ fn the_next_blocks_are_fetched_while_one_waits_for_its_rows() {
         parcel.to.0 == 5 && matches!(message, Message::Range(_, ToRange::Block(_, Some(_))))
     });
     bank.pay(290);
-    println!("BLOCKS {}", blocks.get());
     assert!((6..=10).contains(&blocks.get()), "{}", blocks.get());
     bank.finish();
 }

@@ -6,6 +6,9 @@
 //!
 //! A voter cannot yet tell whether a young attempt will be slow. It then casts its vote, but keeps that from the coordinator
 //! until the attempt ahead has left. If that is late, it refuses after all, and the coordinator has the bundle decided invalid.
+//!
+//! If the coordinator dies first, a recovery must do that. So a vote that was never told is left out of a promise, which shows that
+//! the fast path was not taken (R4). It is then never told either.
 
 use std::ops::Range;
 
@@ -16,8 +19,8 @@ use super::{Execution, Executor};
 use crate::Body;
 use crate::context::Context;
 use crate::context::report::Event;
-use crate::format::attempt::{Share, ShareId};
-use crate::format::message::{Message, ToProposer};
+use crate::format::attempt::{Decision, Share, ShareId};
+use crate::format::message::{Message, Stance, ToProposer};
 use crate::replica::records::Records;
 
 /// A vote that has been cast, and that its coordinator has yet to be told.
@@ -58,8 +61,23 @@ impl Executor {
         share.body.is_bundle() && !share.read_only
     }
 
-    /// What to tell the coordinator now of such a vote, if anything.
+    /// What to tell the coordinator now of such a vote, if anything. One that `is_new` has been cast in this turn.
     pub fn tell_vote(
+        &mut self,
+        context: &Context,
+        records: &mut Records,
+        id: ShareId,
+        to: NodeId,
+        (vote, is_new): (Timestamp, bool),
+    ) -> Option<ToProposer> {
+        let reply = self.reply_with_vote(context, records, id, to, vote);
+        if is_new && !matches!(reply, Some(ToProposer::Vote(_))) && context.map.version().has_untold_votes() {
+            records.work_mut(id).into_iter().for_each(|work| work.execution.is_vote_untold = true);
+        }
+        reply
+    }
+
+    fn reply_with_vote(
         &mut self,
         context: &Context,
         records: &Records,
@@ -89,18 +107,37 @@ impl Executor {
         None
     }
 
+    /// The reply for a bundle's vote that may not have been told before. A promise may have left it out, also in an earlier
+    /// incarnation, and a recovery have chosen *invalid* on that word.
+    pub fn disclose_vote(records: &mut Records, id: ShareId, vote: Timestamp) -> ToProposer {
+        match records.stance(id) {
+            None => ToProposer::Busy(None),
+            Some(Stance { decision: Some(Decision::Invalid), .. }) => ToProposer::Known(Decision::Invalid),
+            Some(Stance { decision, promised, .. }) if promised.round > 0 => {
+                decision.map_or(ToProposer::Outbid(promised), ToProposer::Known)
+            }
+            Some(_) => {
+                records.work_mut(id).into_iter().for_each(|work| work.execution.is_vote_untold = false);
+                ToProposer::Vote(vote)
+            }
+        }
+    }
+
     #[inline]
     pub fn withholds_votes(&self) -> bool {
         !self.withheld.is_empty()
     }
 
-    pub fn release_votes(&mut self, context: &mut Context, records: &Records) {
+    pub fn release_votes(&mut self, context: &mut Context, records: &mut Records) {
         let patience = context.timing.tally_patience() + context.lag_of(context.me);
         self.withheld.retain(|&WithheldVote { id, to, vote, since }| {
             match undecided(records, id)
                 .and_then(|(share, execution)| Self::key_at_risk(context, share, execution))
             {
-                None => context.promise(to, Message::Proposer(id, ToProposer::Vote(vote))),
+                None => {
+                    let reply = Self::disclose_vote(records, id, vote);
+                    context.promise(to, Message::Proposer(id, reply))
+                }
                 Some(_) if context.now() - since < patience => return true,
                 Some(key) => {
                     context.count(Event::VoteRefused);

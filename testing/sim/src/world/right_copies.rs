@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use tessera_map::Range;
 use tessera_model::{Cell, Key, NodeId, Row};
+use tessera_protocol::report::Condition;
 
 use super::World;
 use crate::id::MachineId;
@@ -28,7 +29,21 @@ impl RightCopies {
         let others = world.machines.iter().filter(|it| it.id != wrong && version(it).is_some());
         let sound = others.filter(|it| version(it) >= version(&world.machines[wrong]));
         let holders = sound.filter_map(|machine| Some((machine.node?, machine.id))).collect();
-        Self { cell, holders, has_lost_one: false, were_silent: false }
+        let mut copies = Self { cell, holders, has_lost_one: false, were_silent: false };
+        copies.has_lost_one = copies.holders.is_empty() && copies.is_the_last(world, wrong);
+        copies
+    }
+
+    /// A fault has destroyed one fellow's row, and no other is about to store the latest.
+    fn is_the_last(&self, world: &World, wrong: MachineId) -> bool {
+        let range = world.monitor.newest.as_ref().expect("it is founded").range_of(self.cell.key());
+        let kept = holders_of(world, range)
+            .filter(|(node, it)| range.replicas().contains(node) && !self.has_hole(it));
+        let kept = Vec::from_iter(kept.map(|(_, machine)| machine));
+        let reports = kept.iter().filter(|it| it.id != wrong).flat_map(|it| &it.process);
+        kept.len() < range.replicas().len()
+            && !(reports.flat_map(|it| &it.report.ranges))
+                .any(|it| it.range == range.id && it.condition == Condition::Current)
     }
 
     /// Call it after each turn.

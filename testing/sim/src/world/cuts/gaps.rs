@@ -6,9 +6,11 @@ use rangemap::RangeSet;
 use tessera_model::{Epoch, Key, NodeId, Span, Timestamp};
 use tessera_protocol::backup::Region;
 use tessera_protocol::disk::{StoreBatch, StoreEdit};
+use tessera_protocol::report::Event;
 
 use crate::breach::{Breach, Checked};
 use crate::id::MachineId;
+use crate::time::WALL_ORIGIN;
 use crate::world::World;
 
 #[derive(Default)]
@@ -23,7 +25,7 @@ pub(super) struct Logs {
     scarce: RangeSet<Key>,
 }
 
-/// Where a log began, when the archive was set or after a copy.
+/// Where a log began, when the archive was set, after a copy, or after a wrong row or seal had it voided.
 struct Start {
     node: NodeId,
     span: Span,
@@ -62,7 +64,17 @@ impl World {
                     logs.scarce.insert(span.keys());
                 }
                 spans.push((*archive, span));
-            } else if let StoreEdit::Install(_, span) | StoreEdit::Void(span) = edit {
+            } else if let StoreEdit::Void(span) = edit {
+                // Any other void must come with a copy, or cost no more than what other logs have.
+                let machine = &self.machines[id];
+                let was_outvoted =
+                    machine.process.iter().any(|it| it.report.counters.get(Event::Outvoted) > 0);
+                if was_outvoted || !machine.disk.store.was_always_right() {
+                    let (node, span) = (machine.node.expect("only a member logs"), span.clone());
+                    let at = logs.kept_until.values().copied().fold(WALL_ORIGIN + self.now, Ord::max);
+                    logs.starts.push(Start { node, span, at, is_learner: false });
+                }
+            } else if let StoreEdit::Install(_, span) = edit {
                 let ours = logs.marked.iter_mut().filter(|((machine, _), _)| *machine == id);
                 ours.for_each(|(_, marked)| marked.remove(span.keys()));
             }
@@ -76,7 +88,7 @@ impl World {
         let is_gone = |node| self.running().all(|(id, _)| self.machines[id].node != Some(node));
         let has_lost = |start: &&Start| match start.at >= gap.times.end {
             true => !start.is_learner,
-            false => is_gone(start.node) && logs.kept_until[&start.node] >= gap.times.start,
+            false => is_gone(start.node) && logs.kept_until.get(&start.node) >= Some(&gap.times.start),
         };
         let starts = logs.starts.iter().filter(|start| start.span.overlaps(&gap.span));
         starts.filter(has_lost).map(|start| start.node).collect()

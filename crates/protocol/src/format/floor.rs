@@ -133,6 +133,13 @@ impl Floors {
         })
     }
 
+    /// From now on they cover the exceptions that pass the test.
+    pub(crate) fn lift(&mut self, test: impl Fn(ShareId) -> bool) {
+        for &mut (generation, ref mut floor) in &mut self.0 {
+            floor.except.retain(|&attempt| !test(ShareId { generation, attempt }));
+        }
+    }
+
     pub(crate) fn has_exceptions(&self) -> bool {
         self.iter().any(|(_, floor)| !floor.except.is_empty())
     }

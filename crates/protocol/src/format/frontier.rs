@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_map::{Generation, Range};
 use tessera_model::{GenerationId, Span};
 
+use crate::format::attempt::ShareId;
 use crate::format::floor::Floors;
 
 /// It says nothing of keys that are in no segment.
@@ -48,6 +49,16 @@ impl Frontier {
 
     pub(crate) fn spans(&self) -> impl Iterator<Item = &Span> {
         self.0.iter().map(|segment| &segment.span)
+    }
+
+    /// Those of the generations that were open on each span.
+    pub(crate) fn floors(&self) -> impl Iterator<Item = (&Span, &Floors)> {
+        self.0.iter().map(|segment| (&segment.span, &segment.floors))
+    }
+
+    /// As [`Floors::lift`].
+    pub(crate) fn lift(&mut self, test: impl Fn(ShareId) -> bool) {
+        self.0.iter_mut().for_each(|segment| segment.floors.lift(&test));
     }
 
     /// The parts of the span of which it says nothing.

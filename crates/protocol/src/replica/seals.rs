@@ -6,6 +6,9 @@ use std::sync::Arc;
 use tessera_model::{Cell, NodeId, Span, Timestamp};
 
 use super::Replica;
+use super::checks::Checker;
+use super::executor::Executor;
+use super::records::Records;
 use crate::context::journal::Fact;
 use crate::context::report::Event;
 use crate::context::{Context, Urgency};
@@ -15,6 +18,23 @@ use crate::format::floor::Floors;
 use crate::format::message::{Opinion, ToRange};
 use crate::format::stretches::Stretches;
 use crate::verify::{Conviction, Place, Proof, SecondOpinions};
+
+/// The keys of the remembered sums of these times that no fellow has borne out, each with its length.
+fn unseconded(
+    context: &Context,
+    checker: &Checker,
+    records: &Records,
+    executor: &Executor,
+    times: Range<Timestamp>,
+) -> Stretches<usize> {
+    let mut keys = Stretches::default();
+    for (id, at) in checker.unchecked(records) {
+        if times.contains(&at) && !executor.sums.are_seconded(Place::of(id, at)) {
+            records.view_tallied(&context.journal, id, |key| keys.add(key, key.len()));
+        }
+    }
+    keys
+}
 
 /// W11: the sums that must be proved before they leave.
 impl Replica {
@@ -54,16 +74,15 @@ impl Replica {
             return resolved;
         }
         let Self { mark_gate, checker, records, executor, .. } = self;
-        let remembered = |times: Range<Timestamp>| {
-            let mut keys = Stretches::default();
-            for (id, at) in checker.unchecked(records) {
-                if times.contains(&at) && !executor.sums.are_seconded(Place::of(id, at)) {
-                    records.view_tallied(&context.journal, id, |key| keys.add(key, key.len()));
-                }
-            }
-            keys
-        };
+        let remembered = |times| unseconded(context, checker, records, executor, times);
         mark_gate.limit(resolved, executor.last_edit(), &executor.sums, remembered)
+    }
+
+    /// A copy is about to replace the rows, and the log may outlast that beyond its last mark (C4). Returns whether all its sums are sound.
+    pub(super) fn prove_logged_sums(&mut self, context: &Context) -> bool {
+        let Self { mark_gate, checker, records, executor, .. } = self;
+        mark_gate
+            .prove_all(executor.last_edit(), |times| unseconded(context, checker, records, executor, times))
     }
 
     /// The replica is about to forget these floors.
@@ -232,7 +251,11 @@ impl Replica {
         true
     }
 
-    pub(super) fn restore_conviction(&mut self, context: &Context, broken: Vec<Span>) {
+    /// The journal does not say whether an acquittal has voided the log. A log that has outlasted the crash ignores this.
+    pub(super) fn restore_conviction(&mut self, context: &mut Context, broken: Vec<Span>) {
+        if self.conviction.stands() && broken.is_empty() && self.group.marks_a_log(context) {
+            context.journal.void_log(self.group.range.span.clone());
+        }
         self.conviction = Conviction::default();
         self.conviction.add(context.now(), broken);
     }

@@ -22,6 +22,8 @@ pub(crate) struct MarkGate {
     /// The same for each attempt whose sums a fellow may yet second, since floors go by ids and hashes by timestamps.
     awaited: Vec<(Place, Keys)>,
     pending: Option<Pending>,
+    /// The last edit as of which it has had all sums proved.
+    all_as_of: Option<Position>,
 }
 
 struct Pending {
@@ -53,11 +55,30 @@ impl MarkGate {
             self.hear_no_more_before(resolved, sums);
             let mut keys = remembered(self.open_until..resolved);
             keys.join(&std::mem::take(&mut self.forgotten));
-            let proof = Proof::of(keys.spans(), last_edit).up_to(keys.most().unwrap_or_default());
-            self.pending = Some(Pending { until: resolved, proof, keys });
-            self.take_passed();
+            self.prove(keys, resolved, last_edit);
         }
         resolved.min(self.open_until)
+    }
+
+    /// Returns whether all sums so far have added up, and has them proved if not. It opens for no later time, since more may come.
+    pub fn prove_all(
+        &mut self,
+        last_edit: Position,
+        remembered: impl FnOnce(Range<Timestamp>) -> Keys,
+    ) -> bool {
+        self.take_passed();
+        if self.pending.is_none() && self.all_as_of.replace(last_edit) != Some(last_edit) {
+            let mut keys = remembered(self.open_until..Timestamp::MAX);
+            keys.join(&self.unproved());
+            self.prove(keys, self.open_until, last_edit);
+        }
+        !self.is_proving()
+    }
+
+    fn prove(&mut self, keys: Keys, until: Timestamp, last_edit: Position) {
+        let proof = Proof::of(keys.spans(), last_edit).up_to(keys.most().unwrap_or_default());
+        self.pending = Some(Pending { until, proof, keys });
+        self.take_passed();
     }
 
     fn take_passed(&mut self) {
@@ -101,6 +122,7 @@ impl MarkGate {
 
     /// Its proof has failed, or was of other rows. The next mark begins another.
     pub fn call_off(&mut self) {
+        self.all_as_of = None;
         self.pending.take().into_iter().for_each(|pending| self.forgotten.join(&pending.keys));
     }
 

@@ -3,6 +3,7 @@
 //! A copy brings writes that no log entry shows. While an attempt is stuck, no mark passes it, so all that was logged since would
 //! count for nothing. But below the floors that the replica has reached, only their exceptions can be missing. Those that the copy lacks too
 //! will be applied here, and logged. The copy brings the writes of the others (`late_effects.rs`), which are logged before it.
+//! A replica that has missed the end of a generation goes by the floors that its stale rows had reached.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use crate::context::Context;
 use crate::format::attempt::{Effect, ShareId};
 use crate::format::backup::Intact;
 use crate::format::disk::Writes;
+use crate::format::frontier::Frontier;
 use crate::format::message::History;
 use crate::replica::executor::Executor;
 use crate::replica::late_effects::LateEffects;
@@ -27,15 +29,15 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    /// For a whole copy that replaces sound rows. `None` unless it says more than the marks have.
+    /// For a whole copy that replaces sound `rows`, however stale. `None` unless it says more than the marks have.
     pub fn of(
         context: &Context,
         ours: Holdings,
+        (rows, reached_until): (&Frontier, Timestamp),
         copy: &History,
         remembered: &[Effect],
         late: &LateEffects,
     ) -> Option<Self> {
-        let reached = ours.floors.reached();
         context.map.archive()?;
         if ours.group.is_system() {
             return None;
@@ -43,14 +45,14 @@ impl Draft {
         let remembered = BTreeMap::from_iter(remembered.iter().map(|effect| (effect.id, &effect.writes)));
         let is_over =
             |id: ShareId| copy.range.generation(id.generation).is_none() || copy.progress.reached.covers(id);
-        let mut draft = Self { until: Timestamp::MAX, tallied: BTreeSet::new(), late: Vec::new() };
-        for generation in ours.group.range.generations().map(|open| open.id) {
-            let floor = reached.of(generation);
-            draft.until = draft.until.min(floor.bound);
-            let exceptions = floor.except.iter().map(|&attempt| ShareId { generation, attempt });
-            for id in exceptions.filter(|&id| !ours.has_applied(id)) {
+        let bounds = rows.floors().flat_map(|(_, floors)| floors.iter().map(|(_, floor)| floor.bound));
+        let mut draft =
+            Self { until: bounds.min()?.max(reached_until), tallied: BTreeSet::new(), late: Vec::new() };
+        let is_lacked = |&id: &ShareId| !ours.group.is_open(id.generation) || !ours.has_applied(id);
+        for (span, floors) in rows.floors() {
+            for id in floors.exceptions().filter(is_lacked) {
                 if let Some(writes) = remembered.get(&id).copied().or(late.get(id)) {
-                    draft.late.push(writes.within(&ours.group.range.span));
+                    draft.late.push(writes.within(span));
                     continue;
                 }
                 match ours.records.unfinished_record(id).and_then(|record| record.share()) {

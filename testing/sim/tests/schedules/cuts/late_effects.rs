@@ -1,8 +1,9 @@
 //! Attempts that were stuck end while a replica is away, and come with its copy. Its log alone has some of the times since.
 
 use fastrand::Rng;
+use tessera_map::Change;
 
-use super::super::tallies::{add, opened};
+use super::super::tallies::{add, opened, stored};
 use super::*;
 
 fn without_backlogs(change: impl FnOnce(&mut Plan)) -> Script {
@@ -122,19 +123,81 @@ fn a_log_does_not_vouch_for_a_stuck_attempt_whose_writes_its_copy_does_not_bring
     }
 }
 
-/// An open bug. A replica that has missed the end of a generation no longer knows what its log waits for.
-#[test]
-#[should_panic = "the archive has a gap"]
-fn the_last_copy_may_come_after_a_split() {
+/// 3 goes down beside a stuck attempt, and its log alone has some of the times since.
+fn with_the_third_away() -> Script {
     let mut cluster = without_backlogs(|_| ());
     withhold_parts(&mut cluster);
-    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    add(&mut cluster, 7, &[("k0", 1), ("k0x", 1), ("k1", 1)]);
     leave_some_times_to_the_third(&mut cluster);
     cluster.kill(3);
     cluster.lift_all();
-    cluster.propose(OPERATOR, tessera_map::Change::Split(Key::new("k0.m")));
-    write(&mut cluster);
+    cluster
+}
+
+fn split(cluster: &mut Script) {
+    cluster.propose(OPERATOR, Change::Split(Key::new("k0.m")));
+    write(cluster);
+}
+
+/// `C4-stale-logs-end-early`, `C4-late-effects-end-with-their-generation`, `C4-late-effects-not-inherited`.
+#[test]
+fn the_last_copy_may_come_after_a_split() {
+    let mut cluster = with_the_third_away();
+    split(&mut cluster);
     end_without_a_gap(cluster);
+}
+
+/// `C4-reach-not-repeated`. In one story 3 is back for the merge, but gets no copy, and takes checkpoints.
+#[test]
+fn the_last_copy_may_come_after_a_split_a_merge_moves_and_restarts() {
+    for is_back_early in [false, true] {
+        let mut cluster = with_the_third_away();
+        split(&mut cluster);
+        let copies = cluster.discard_messages(|parcel, message| parcel.from.0 == 3 && asks_for_help(message));
+        if is_back_early {
+            cluster.start(3);
+        }
+        cluster.propose(OPERATOR, cluster.merge_of(cluster.map().range_of(&Key::new("k0")).id.0));
+        write(&mut cluster);
+        if is_back_early {
+            cluster.kill(3);
+        }
+        let range = cluster.map().range_of(&Key::new("k0")).id.0;
+        for (from, to) in [(1, 4), (2, 5)] {
+            move_range(&mut cluster, range, from, to);
+        }
+        restart(&mut cluster, &[4]);
+        cluster.run_for(FORGETTING);
+        restart(&mut cluster, &[5]);
+        write(&mut cluster);
+        cluster.lift(copies);
+        end_without_a_gap(cluster);
+    }
+}
+
+/// `C4-applied-exception-logged-again`. 3 has applied the attempt, which is still an exception to its floors.
+#[test]
+fn a_stuck_attempt_that_the_straggler_has_applied_is_not_logged_again_after_a_split() {
+    let mut cluster = without_backlogs(|_| ());
+    let parts = withhold_parts(&mut cluster);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    leave_some_times_to_the_third(&mut cluster);
+    let before = stored(&cluster, 3, "k0");
+    cluster.lift(parts);
+    cluster.run_until(|cluster| stored(cluster, 3, "k0") > before);
+    cluster.kill(3);
+    split(&mut cluster);
+    end_without_a_gap(cluster);
+}
+
+/// `C4-late-effects-of-retired-generations-kept-for-ever`.
+#[test]
+fn the_writes_that_were_kept_through_a_split_are_dropped_once_the_straggler_is_back() {
+    let mut cluster = with_the_third_away();
+    split(&mut cluster);
+    cluster.start(3);
+    cluster.run_for(FORGETTING * 5);
+    assert!(!(1..=3).any(|machine| cluster.node(machine).remembered().next().is_some()));
 }
 
 /// Only 3 executes while 1 takes its copy, and goes down before its floors have reached the end of that. Nothing is forgotten
@@ -207,4 +270,25 @@ fn no_order_of_copies_and_stuck_attempts_leaves_a_gap_or_a_false_sum() {
         failed.extend((!cluster.archive_gaps().is_empty()).then(|| (seed, cluster.archive_gaps())));
     }
     assert_eq!(failed, [], "{} of {seeds}", failed.len());
+}
+
+/// `W11-intact-unproved`. No mark passes the stuck attempt, so nothing else has the straggler prove those sums. The proof of its
+/// whole range is not waited out.
+#[test]
+fn a_log_outlasts_a_copy_only_if_its_sums_add_up() {
+    let mut cluster = without_backlogs(|_| ());
+    let parts = withhold_parts(&mut cluster);
+    cluster.corrupt(3, "k0", Some("900"));
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    cluster.slow_proofs(ms(12_000));
+    write(&mut cluster);
+    cluster.kill(3);
+    cluster.lift(parts);
+    write(&mut cluster);
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 3 && matches!(message, Message::Archived(..)));
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    cluster.slow_proofs(Duration::ZERO);
+    cluster.run_for(FORGETTING * 10);
+    finish_without_a_gap(cluster);
 }

@@ -35,12 +35,13 @@ fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move()
     }
 }
 
-/// `C4-newcomer-goes-by-floors`. Adds have passed one another, so each replica's next mark waits for a proof.
-#[test]
-fn moves_that_are_quicker_than_proofs_leave_no_gap() {
-    let mut cluster = opened(plan(&[&[1, 2, 3], &[4, 5, 6]]));
+/// Adds have passed one another, so each replica's next mark waits for a proof.
+fn with_a_slow_proof(change: impl FnOnce(&mut Plan), length: Duration) -> Script {
+    let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
+    change(&mut plan);
+    let mut cluster = opened(plan);
     cluster.start_backup(OPERATOR, TICK);
-    cluster.slow_proofs(ms(6000));
+    cluster.slow_proofs(length);
     let parts = cluster.hold_messages(is_a_part);
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
     cluster.run_for(ms(50));
@@ -49,6 +50,23 @@ fn moves_that_are_quicker_than_proofs_leave_no_gap() {
     cluster.lift(parts);
     cluster.run_for(TICK * 2);
     cluster.slow_proofs(Duration::ZERO);
+    cluster
+}
+
+/// `C4-newcomer-goes-by-floors`.
+#[test]
+fn moves_that_are_quicker_than_proofs_leave_no_gap() {
+    let mut cluster = with_a_slow_proof(|_| (), ms(6000));
+    for (from, to) in [(1, 4), (2, 5), (3, 6)] {
+        move_range(&mut cluster, 1, from, to);
+    }
+    finish_without_a_gap(cluster);
+}
+
+/// `C4-newcomer-outwaits-proofs`. Each proof takes many times as long as a learner waits for an attempt that is stuck.
+#[test]
+fn proofs_that_outlast_a_learner_s_patience_leave_no_gap() {
+    let mut cluster = with_a_slow_proof(|plan| plan.timing.learner = ms(1000), ms(20_000));
     for (from, to) in [(1, 4), (2, 5), (3, 6)] {
         move_range(&mut cluster, 1, from, to);
     }

@@ -177,3 +177,10 @@ fn a_mend_is_counted() {
     cluster.run_for(FORGETTING);
     assert_eq!(cluster.count(Event::Mended), 1);
 }
+
+/// The giver has never had the row. A mend of no rows would end the conviction, and the next credit would be added to nothing.
+#[test]
+fn a_missing_row_is_not_mended_from_a_store_that_lacks_it_too() {
+    let mut cluster = with_a_wrong_spare(None);
+    assert!(cluster.plan_mend(1, 1, 4).spans.is_empty());
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tessera_map::Range;
-use tessera_model::{Cell, Key, NodeId, Row};
+use tessera_model::{Cell, Key, NodeId, Row, Version};
 use tessera_protocol::report::Condition;
 
 use super::World;
@@ -18,6 +18,9 @@ pub struct RightCopies {
     holders: BTreeMap<NodeId, MachineId>,
     /// A fault has destroyed one.
     has_lost_one: bool,
+    /// The latest version that each holder has stored, and the latest of those that were destroyed.
+    versions: BTreeMap<NodeId, Version>,
+    lost_version: Option<Version>,
     /// Since then, a majority that had none has found all of them silent.
     were_silent: bool,
 }
@@ -29,7 +32,14 @@ impl RightCopies {
         let others = world.machines.iter().filter(|it| it.id != wrong && version(it).is_some());
         let sound = others.filter(|it| version(it) >= version(&world.machines[wrong]));
         let holders = sound.filter_map(|machine| Some((machine.node?, machine.id))).collect();
-        let mut copies = Self { cell, holders, has_lost_one: false, were_silent: false };
+        let mut copies = Self {
+            cell,
+            holders,
+            has_lost_one: false,
+            versions: BTreeMap::new(),
+            lost_version: None,
+            were_silent: false,
+        };
         copies.has_lost_one = copies.holders.is_empty() && copies.is_the_last(world, wrong);
         copies
     }
@@ -54,7 +64,12 @@ impl RightCopies {
             let machine = &world.machines[id];
             let is_destroyed =
                 machine.node != Some(*node) || !map.is_present(*node) || self.has_hole(machine);
-            self.has_lost_one |= is_destroyed;
+            if is_destroyed {
+                (self.has_lost_one, self.lost_version) =
+                    (true, self.lost_version.max(self.versions.remove(node)));
+            } else {
+                self.versions.extend(self.row(machine).map(|row| (*node, row.version)));
+            }
             !is_destroyed && range.holders().contains(node)
         });
         for (node, machine) in holders_of(world, range) {
@@ -74,6 +89,11 @@ impl RightCopies {
                 .any(|open| open.quorum(|node| map.is_present(node) && !holders.contains_key(&node)))
             && world.machines.iter().any(finds_them_silent);
         self.holders = holders;
+    }
+
+    /// The range has halted, and only a replica that may be wrong is current. A straggler's row is no right copy if a lost one was later.
+    pub fn on_kept_by_force(&mut self) {
+        self.holders.retain(|node, _| self.versions.get(node).copied() >= self.lost_version);
     }
 
     /// The limit that accounts for this kind of breach, if the run has met one.

@@ -62,4 +62,6 @@ features! {
     has_tiers since V10;
     /// A promise leaves out a vote that the coordinator was never told of.
     has_untold_votes since V10;
+    /// Only the writers within a scan's spans are voted above it.
+    has_scans_by_span since V10;
 }

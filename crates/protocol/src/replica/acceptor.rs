@@ -4,17 +4,18 @@
 //! above it for every conflicting attempt that it has yet to vote on.
 
 mod replay;
+mod scans;
 mod voter;
 mod witness;
 
 use tessera_map::Range;
 use tessera_model::{GenerationId, Span, Timestamp};
 
+use self::scans::Scans;
 pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
 use super::records::Records;
 use crate::context::Context;
-use crate::context::journal::Journal;
 use crate::format::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::format::floor::{Fence, Fences};
 use crate::format::message::{Notice, Stance};
@@ -26,9 +27,8 @@ pub(super) struct Acceptor {
     fences: Fences,
     /// It votes above this, whatever the keys.
     votes_above: Timestamp,
-    /// The highest timestamp witnessed, and the highest of a scan.
     highest_witnessed: Timestamp,
-    scanned: Timestamp,
+    scans: Scans,
 }
 
 /// What binds it for one attempt.
@@ -103,6 +103,7 @@ impl Acceptor {
     /// witnessed for some cells, once nothing says any longer which (H4).
     pub fn vote_above(&mut self, at: Timestamp) {
         self.votes_above = self.votes_above.max(at);
+        self.scans.forget_up_to(at);
         self.raise_highest(at);
     }
 
@@ -111,15 +112,15 @@ impl Acceptor {
     }
 
     /// What it has witnessed, cell by cell.
-    pub fn prior_timestamps(&self, journal: &Journal, records: &Records, span: &Span) -> PriorTimestamps {
+    pub fn prior_timestamps(&self, context: &Context, records: &Records, span: &Span) -> PriorTimestamps {
         let unvoted = records.votes().map(|(_, votes)| votes).filter(|votes| votes.vote.is_none());
         let mut timestamp_cache =
             TimestampCache::new(unvoted.map(|votes| votes.witnessed).fold(self.votes_above, Ord::max));
-        records.view_all(journal, |record| {
+        records.view_all(&context.journal, |record| {
             record
                 .share()
                 .into_iter()
-                .for_each(|share| timestamp_cache.witness(share, record.votes.witnessed));
+                .for_each(|share| timestamp_cache.witness(&context.map, share, record.votes.witnessed));
         });
         PriorTimestamps::new(span.clone(), timestamp_cache)
     }
@@ -192,7 +193,7 @@ impl Acceptor {
         let open = former.fences.iter().filter(|(id, _)| range.generation(*id).is_some());
         open.for_each(|(generation, fence)| self.fences.set(generation, fence));
         self.votes_above = self.votes_above.max(former.votes_above);
-        self.scanned = self.scanned.max(former.scanned);
+        self.scans.inherit(&former.scans);
         self.raise_highest(former.highest_witnessed);
     }
 }

@@ -98,12 +98,16 @@ fn a_successor_still_votes_for_the_id() {
 /// 4 gets a write to k0 through on the fast path, though one to the `other` list has overtaken it. All lose
 /// power, and the disks of the `victims` have only the other write.
 fn after_an_overtaken_vote_is_lost(replicas: &[u32], victims: &[u32], other: &str) -> Script {
+    after_a_vote_is_lost(replicas, victims, |cluster| cluster.commit(7, &[other]))
+}
+
+fn after_a_vote_is_lost(replicas: &[u32], victims: &[u32], overtake: impl FnOnce(&mut Script)) -> Script {
     let mut cluster = cluster(&[replicas, replicas]);
     cluster.run_for(ms(10));
     let detour = cluster.hold(|parcel| parcel.from.0 == 4);
     let overtaken = cluster.append(4, &["k0"]);
     cluster.run_for(ms(1));
-    cluster.commit(7, &[other]);
+    overtake(&mut cluster);
     victims.iter().for_each(|&machine| cluster.back_up(machine));
     cluster.lift(detour);
     cluster.await_reply(overtaken).expect("nothing has failed yet");
@@ -143,6 +147,12 @@ fn a_vote_for_the_id_is_recollected_though_overtaken_and_one_of_three_is_down() 
     for other in ["k1", "k0.other"] {
         it_is_recovered_at_its_id(after_an_overtaken_vote_is_lost(&[1, 2, 3], &[2], other), &[1, 2], 1);
     }
+}
+
+#[test]
+fn a_vote_for_the_id_is_recollected_though_a_scan_of_other_keys_has_overtaken_it() {
+    let scan = |cluster: &mut Script| scanned_spans::scan(cluster, 7, &["k0.other".into()]);
+    it_is_recovered_at_its_id(after_a_vote_is_lost(&[1, 2, 3], &[2], scan), &[1, 2], 1);
 }
 
 /// Each hears from the other that it has no vote.

@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Cell, Span, Timestamp};
+use tessera_map::Map;
+use tessera_model::{Cell, Key, RequestId, Span, Timestamp};
 
 use crate::format::attempt::Share;
 
@@ -28,8 +29,41 @@ pub(crate) struct TimestampCache {
     /// This one counts for every cell.
     everywhere: Timestamp,
     highest: Timestamp,
+    /// Of the scans that count for every cell that is written.
     scanned: Timestamp,
-    cells: BTreeMap<Cell, CachedTimestamp>,
+    cells: BTreeMap<Place, CachedTimestamp>,
+}
+
+/// A [`Cell`], or what a scan covers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename = "Cell")]
+enum Place {
+    Value(Key),
+    Outcome(RequestId),
+    /// From the one key up to the other. Since cluster version 10.
+    Scanned(Key, Key),
+}
+
+impl From<Cell> for Place {
+    fn from(cell: Cell) -> Self {
+        match cell {
+            Cell::Value(key) => Self::Value(key),
+            Cell::Outcome(id) => Self::Outcome(id),
+        }
+    }
+}
+
+/// Where writers are voted above the share's scans. `None` stands for all of the range.
+pub(crate) fn scanned_spans(map: &Map, share: &Share) -> Option<impl Iterator<Item = Span>> {
+    map.version_at(share.epoch).has_scans_by_span().then(|| share.body.scans().map(|scan| scan.span))
+}
+
+#[inline]
+pub(crate) fn is_scanned(cell: &Cell, span: &Span) -> bool {
+    match cell {
+        Cell::Value(key) => span.contains(key),
+        Cell::Outcome(id) => span.is_listing() && span.contains(&id.listed()),
+    }
 }
 
 /// The highest timestamps witnessed for a cell.
@@ -66,28 +100,51 @@ impl TimestampCache {
         Self { everywhere, highest: everywhere, scanned: everywhere, cells: BTreeMap::new() }
     }
 
-    pub fn witness(&mut self, share: &Share, at: Timestamp) {
+    pub fn witness(&mut self, map: &Map, share: &Share, at: Timestamp) {
         if at <= self.everywhere {
             return;
         }
         self.highest = self.highest.max(at);
         if share.body.has_scans() {
-            self.scanned = self.scanned.max(at);
+            match scanned_spans(map, share) {
+                Some(spans) => {
+                    spans.for_each(|Span { start, end }| self.raise(Place::Scanned(start, end), at, false))
+                }
+                None => self.scanned = self.scanned.max(at),
+            }
         }
         for (cell, access) in share.body.cells() {
-            self.cells.entry(cell.to_cell()).or_default().raise(CachedTimestamp::new(at, access.writes));
+            self.raise(cell.to_cell().into(), at, access.writes);
         }
     }
 
-    /// The highest timestamp that a vote for the share had to be above.
+    fn raise(&mut self, place: Place, at: Timestamp, writes: bool) {
+        self.cells.entry(place).or_default().raise(CachedTimestamp::new(at, writes));
+    }
+
+    /// The highest timestamp that a vote for the share had to be above. Those below its id may be left out.
     fn conflicting(&self, share: &Share) -> Timestamp {
         let mut conflict = if share.body.has_scans() { self.highest } else { self.everywhere };
+        let scans = self.later_scans(share.id.attempt.time);
         for (cell, access) in share.body.cells() {
-            let cached_timestamp = self.cells.get(&cell.to_cell()).copied().unwrap_or_default();
+            let cell = cell.to_cell();
+            if access.writes {
+                let covering = scans.iter().filter(|(_, span)| is_scanned(&cell, span));
+                conflict = covering.map(|(at, _)| *at).fold(conflict.max(self.scanned), Ord::max);
+            }
+            let cached_timestamp = self.cells.get(&cell.into()).copied().unwrap_or_default();
             conflict = conflict.max(cached_timestamp.conflicting(access.writes));
-            conflict = conflict.max(if access.writes { self.scanned } else { conflict });
         }
         conflict
+    }
+
+    fn later_scans(&self, since: Timestamp) -> Vec<(Timestamp, Span)> {
+        let scans = self.cells.iter().rev().map_while(|(place, cached)| {
+            let Place::Scanned(start, end) = place else { return None };
+            Some((cached.any, start, end))
+        });
+        let later = scans.filter(|(at, ..)| *at >= since);
+        later.map(|(at, start, end)| (at, Span { start: start.clone(), end: end.clone() })).collect()
     }
 }
 

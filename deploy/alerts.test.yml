@@ -230,8 +230,8 @@ tests:
       - {series: 'tessera_node_info{job="tessera", instance="n1"}', values: 1x20}
       - {series: 'process_open_fds{job="tessera", instance="n1"}', values: 90x20}
       - {series: 'process_max_fds{job="tessera", instance="n1"}', values: 100x20}
-      - {series: 'tessera_table_index_bytes{job="tessera", instance="n1"}', values: 30x20}
-      - {series: 'tessera_memory_limit_bytes{job="tessera", instance="n1"}', values: 100x20}
+      - {series: 'tessera_table_index_bytes{job="tessera", instance="n1"}', values: 85x20}
+      - {series: 'tessera_table_index_limit_bytes{job="tessera", instance="n1"}', values: 100x20}
       - {series: 'tessera_log_lines_lost_total{job="tessera", instance="n1"}', values: 0+1x20}
     alert_rule_test:
       - alertname: TesseraOpenFilesShort

@@ -153,7 +153,7 @@ groups:
           summary: "{{ $labels.instance }} is near its limit on open files"
 
       - alert: TesseraMemoryShort
-        expr: tessera_table_index_bytes / tessera_memory_limit_bytes > 0.25
+        expr: tessera_table_index_bytes / tessera_table_index_limit_bytes > 0.8
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -3,7 +3,12 @@
 use std::env;
 use std::path::Path;
 
-const SOURCES: [&str; 3] = ["src/tables/block_ends.cc", "src/tables/edges.cc", "src/tables/file_system.cc"];
+const SOURCES: [&str; 4] = [
+    "src/tables/block_ends.cc",
+    "src/tables/edges.cc",
+    "src/tables/file_system.cc",
+    "src/tables/id_filters.cc",
+];
 
 fn main() {
     let package = env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys says where it is");
@@ -13,6 +18,8 @@ fn main() {
         .define("NDEBUG", None)
         .flag("-isystem")
         .flag(Path::new(&package).join("rocksdb/include"))
+        .flag("-isystem")
+        .flag(Path::new(&package).join("rocksdb"))
         .files(SOURCES)
         .compile("tessera_tables");
     for source in SOURCES {

@@ -351,7 +351,9 @@ fn runtime(out: &mut Exposition, meters: &Meters) {
     out.gauge("tessera_disk_freeing_bytes", "What deleted files still take of the disk.")
         .value(background.budget.bytes_to_free);
     out.gauge("tessera_table_index_bytes", "Memory that the tables' indexes and filters take.")
-        .value(background.index_bytes);
+        .value(background.memory.index_bytes);
+    out.gauge("tessera_table_index_limit_bytes", "The most memory that they may take.")
+        .value(background.memory.index_bytes_max);
     let seals = background.seals;
     out.gauge("tessera_stretches", "Stretches of keys, by the state of their seals.")
         .by("state", [("sealed", seals.sealed), ("unsealed", seals.unsealed), ("broken", seals.broken)]);

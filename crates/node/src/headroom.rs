@@ -1,4 +1,4 @@
-//! Living within the disk: budgets that fit it, and a watch on how much of it is left.
+//! Living within the disk: budgets that fit it, and a watch on how much is left of it and of the memory.
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::Scope;
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tessera_budget::Work;
 use tessera_model::Epoch;
 use tessera_protocol::disk::Headroom;
-use tessera_store::{Space, Store};
+use tessera_store::{Memory, Space, Store};
 use tracing::{error, info};
 
 use crate::process::Process;
@@ -63,6 +63,8 @@ impl Options {
 #[derive(Default)]
 pub struct Gauge {
     pub headroom: Headroom,
+    /// The indexes have nearly used up the memory that they may take.
+    pub lacks_memory: bool,
     /// Of the bytes that the node has journaled, those that have reached the store.
     written_bytes: u64,
     /// When it has journaled this many, the margin is used up.
@@ -90,13 +92,18 @@ impl Process {
     ) -> Result<Watch, Error> {
         self.inbox.gauge.lock().written_bytes = 0;
         let (budget, mut urgencies, mut edges_epoch) = (store.budget(), [None, None], None);
+        let (mut memory, mut has_tiers) = (Memory::default(), false);
         let upkeep = Upkeep::new(scope, store, &self.inbox, &self.meters);
         let mut look = move || {
             let began = Instant::now();
+            memory = store.measure_memory(memory);
+            self.set_memory(memory);
+            // No older release can open the folder by now. A disk that is too full for the marker is tried again.
+            has_tiers = has_tiers || self.folder.version().has_tiers() && store.begin_tiers().is_ok();
             *self.meters.background.lock() = Background {
                 budget: budget.usage(),
                 compaction_debt_bytes: store.review_compaction(),
-                index_bytes: store.index_bytes(),
+                memory,
                 seals: store.seal_counts().unwrap_or_default(),
             };
             self.name_edges(store, &mut edges_epoch);
@@ -149,6 +156,20 @@ impl Process {
     pub fn pause_for_room(&self) {
         self.set_headroom(Headroom::Exhausted);
         self.runtime.block_on(async { tokio::time::sleep(PAUSE_MAX).await });
+    }
+
+    fn set_memory(&self, Memory { index_bytes, index_bytes_max, is_short }: Memory) {
+        let was_short = std::mem::replace(&mut self.inbox.gauge.lock().lacks_memory, is_short);
+        match (was_short, is_short) {
+            (false, true) => error!(
+                index_bytes,
+                index_bytes_max,
+                "the tables' indexes have nearly used up their memory, so this node takes no more ranges; give it more memory, \
+                 add nodes, or delete rows"
+            ),
+            (true, false) => info!("the tables' indexes have room in memory again"),
+            _ => {}
+        }
     }
 
     fn set_headroom(&self, headroom: Headroom) {

@@ -60,6 +60,9 @@ struct Args {
     /// Delete each ledger row as its outcome expires
     #[arg(long)]
     deletes: bool,
+    /// Time statements after every so manieth drain, and so at all depths of level 0. Their summaries count as compaction
+    #[arg(long, value_name = "DRAINS")]
+    statements_every: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,6 +84,8 @@ struct Run<'a> {
     totals: Totals,
     /// The most that compactions have added to the folder.
     extra_bytes: u64,
+    /// Since the last mark.
+    statements: Vec<Cost>,
 }
 
 fn main() {
@@ -96,8 +101,16 @@ fn main() {
     let accounts = Accounts::new(2 * ACCOUNTS / args.scale, args.long_keys);
     let open = || Store::open(folder.path(), &options).unwrap();
     let (balances, totals) = (accounts.unknown_balances(), Totals::default());
-    Run { args: &args, store: open(), accounts: &accounts, balances, totals, extra_bytes: 0 }
-        .grow(folder.path());
+    Run {
+        args: &args,
+        store: open(),
+        accounts: &accounts,
+        balances,
+        totals,
+        extra_bytes: 0,
+        statements: vec![],
+    }
+    .grow(folder.path());
     let began = Instant::now();
     let store = open();
     println!("opening it took {:.2?}", began.elapsed());
@@ -113,9 +126,13 @@ impl Run<'_> {
             while self.totals.transfers * scale < mark * 1_000_000 {
                 turn += 1;
                 self.take_turn(turn);
-                if turn % (DRAIN_TRANSFERS / scale / TURN_TRANSFERS) == 0 {
+                let turns_per_drain = DRAIN_TRANSFERS / scale / TURN_TRANSFERS;
+                if turn % turns_per_drain == 0 {
                     timed(&mut self.totals.drains, || self.store.flush().unwrap());
                     self.await_compaction(folder);
+                }
+                if self.args.statements_every.is_some_and(|drains| turn % (drains * turns_per_drain) == 0) {
+                    self.time_statements(turn);
                 }
             }
             let [held, extra, index] = [bytes_under(folder), self.extra_bytes, self.store.index_bytes()]
@@ -124,7 +141,8 @@ impl Run<'_> {
                 "{mark} million transfers: {held:.1} GB, {extra:.1} more in compactions, {index:.2} of indexes"
             );
             self.measure().print_since(&first);
-            self.time_reads(turn);
+            self.time_loads(turn);
+            print_costs("a statement", std::mem::take(&mut self.statements));
         }
     }
 
@@ -189,8 +207,21 @@ impl Run<'_> {
         Totals { compaction, bytes: io_count("self", "wchar"), ..self.totals }
     }
 
-    /// On one replica.
-    fn time_reads(&self, turns: u64) {
+    /// The first ones only ask for summaries.
+    fn time_statements(&mut self, seed: u64) {
+        let mut random = Rng::with_seed(seed);
+        let mut account = || self.accounts.draw(&mut random, 0);
+        (0..300).for_each(|_| read_statement(&self.store, &account()));
+        let others = || cpu_time(ClockId::ProcessCPUTime).saturating_sub(cpu_time(ClockId::ThreadCPUTime));
+        let mut before = Duration::ZERO;
+        while others() > std::mem::replace(&mut before, others()) + Duration::from_millis(1) {
+            sleep(Duration::from_millis(100));
+        }
+        let costs = (0..300).map(|_| account()).map(|it| Cost::of(|| read_statement(&self.store, &it)));
+        self.statements.extend(Vec::from_iter(costs));
+    }
+
+    fn time_loads(&self, turns: u64) {
         let (store, mut random) = (&self.store, Rng::with_seed(9));
         let kept_turns = turns.min(self.args.retention * 1_000_000 / self.args.scale / TURN_TRANSFERS);
         for (name, nth) in [("an old outcome", 0), ("a balance", 1), ("a ledger row", 3)] {
@@ -198,16 +229,12 @@ impl Run<'_> {
                 let transfers = draw(self.accounts, turns - random.u64(..kept_turns / 2));
                 transfers[0].iter().nth(nth).unwrap().cell.to_cell()
             };
-            time_each(name, (0..1000).map(|_| old_cell()).collect(), |cell| {
+            let load = |cell| {
                 let loaded = store.read(ReadWork::Load(vec![(ReadId(0), cell)])).unwrap();
                 assert!(matches!(loaded, Completion::Loaded(rows) if rows[0].1.is_some()));
-            });
+            };
+            print_costs(name, (0..1000).map(|_| old_cell()).map(|cell| Cost::of(|| load(cell))).collect());
         }
-        let mut accounts = |count| (0..count).map(|_| self.accounts.draw(&mut random, 0)).collect();
-        time_each("a first statement", accounts(300), |account| read_statement(store, &account));
-        // Those have asked for summaries, whose making counts as compaction.
-        sleep(Duration::from_secs(3));
-        time_each("a statement", accounts(5000), |account| read_statement(store, &account));
     }
 }
 
@@ -231,15 +258,32 @@ fn draw(accounts: &Accounts, turn: u64) -> Vec<Writes> {
         .collect()
 }
 
-fn time_each<T>(name: &str, all: Vec<T>, read: impl Fn(T)) {
-    let counts = || ["syscr", "rchar"].map(|name| io_count("thread-self", name) as f64);
-    let (before, count) = (counts(), all.len() as f64);
-    let time = |one| {
-        let mut cpu = Duration::ZERO;
-        timed(&mut cpu, || read(one));
-        cpu
-    };
-    let (times, after) = (spread(all.into_iter().map(time).collect()), counts());
-    let [blocks, bytes] = [0, 1].map(|at| (after[at] - before[at]) / count);
-    println!("  {name}: {blocks:.1} blocks, {:.0} kB; CPU {times}", bytes / 1e3);
+/// Of one read, on one replica.
+struct Cost {
+    cpu: Duration,
+    blocks: u64,
+    bytes: u64,
+}
+
+impl Cost {
+    fn of(read: impl FnOnce()) -> Self {
+        let counts = || ["syscr", "rchar"].map(|name| io_count("thread-self", name));
+        // Counting reads a file too.
+        let (first, before, mut cpu) = (counts(), counts(), Duration::ZERO);
+        timed(&mut cpu, read);
+        let after = counts();
+        let [blocks, bytes] = [0, 1].map(|at| (after[at] + first[at]).saturating_sub(2 * before[at]));
+        Self { cpu, blocks, bytes }
+    }
+}
+
+fn print_costs(name: &str, costs: Vec<Cost>) {
+    if !costs.is_empty() {
+        let blocks = spread(costs.iter().map(|cost| cost.blocks).collect());
+        let kilobytes = spread(costs.iter().map(|cost| cost.bytes / 1000).collect());
+        println!(
+            "  {name}: blocks {blocks}; kB {kilobytes}; CPU {}",
+            spread(costs.iter().map(|it| it.cpu).collect())
+        );
+    }
 }

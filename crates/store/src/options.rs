@@ -6,8 +6,10 @@ use crate::Quota;
 #[derive(Clone, Debug)]
 pub struct Options {
     /// An eighth is left to the kernel's cache of the tables, and the rest is for small values, about 70 bytes for
-    /// each balance with a short key. Indexes and filters come on top.
+    /// each balance with a short key.
     pub cache_bytes: usize,
+    /// What the tables' indexes and filters may take before the cache [gives way](crate::Store::measure_memory) to them.
+    pub index_bytes: u64,
     /// The most rows that are gathered for one drain. While it lasts, about twice this is in memory.
     /// Rows of over 4 KiB, and those of a transaction beyond its first KiB, count four times.
     pub write_buffer_bytes: usize,
@@ -24,12 +26,16 @@ pub struct Options {
     /// What neither new rows nor copies may take of the disk.
     pub reserve_bytes: u64,
     pub quota: Option<Quota>,
+    /// Whether a new store has tiers. A node waits until its cluster's version allows them, and then
+    /// [begins them](crate::Store::begin_tiers).
+    pub is_new_in_tiers: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         Self {
             cache_bytes: 2 << 30,
+            index_bytes: 2 << 30,
             write_buffer_bytes: 256 << 20,
             level_unit_bytes: 512 << 20,
             background_threads: 4,
@@ -38,6 +44,7 @@ impl Default for Options {
             table_bytes: 64 << 20,
             reserve_bytes: 3 << 30,
             quota: None,
+            is_new_in_tiers: true,
         }
     }
 }

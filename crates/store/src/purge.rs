@@ -119,10 +119,18 @@ fn compact(tables: &Tables, span: &Span) -> Result<Vec<PathBuf>, Error> {
     options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
     for family in FAMILIES {
         let keys = family.bounds(span);
-        tables.db.compact_range_cf_opt(tables.family(family), Some(keys.start), Some(keys.end), &options);
+        match tables.tiers.has(family) {
+            true => tables.merge_down(family, 0, keys, true)?,
+            false => tables.db.compact_range_cf_opt(
+                tables.family(family),
+                Some(keys.start),
+                Some(keys.end),
+                &options,
+            ),
+        }
     }
     tables.db.compact_range_opt(Some(WRITE_PREFIX), None::<&[u8]>, &options);
-    // Those calls report nothing, but a compaction that has failed fails every later flush.
+    // RocksDB's own calls report nothing, but a compaction that has failed fails every later flush.
     tables.flush()?;
     let mut files = folder::list(tables.db.path())?;
     files.retain(|file| file.extension() == Some("sst".as_ref()));

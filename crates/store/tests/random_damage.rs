@@ -34,6 +34,7 @@ struct Node {
     rows: BTreeMap<Cell, Option<Value>>,
     lost: Vec<Span>,
     random: Rng,
+    options: Options,
 }
 
 fn options() -> Options {
@@ -158,7 +159,7 @@ impl Node {
     }
 
     fn try_to_start(&mut self) -> Result<(), Error> {
-        let store = Store::open(self.folder.path(), &options())?;
+        let store = Store::open(self.folder.path(), &self.options)?;
         let applied_position = store.applied_position();
         if let Some(first) = self.journal.first().filter(|first| first.position > applied_position.next()) {
             store.lose_all_before(first.position)?;
@@ -205,7 +206,7 @@ impl Node {
     fn repair(&self, report: &Error) {
         println!("{report}");
         assert!(matches!(report, Error::Corrupt(_) | Error::LostCopy(_) | Error::WrongRow(_)), "{report}");
-        let repaired = repair(self.folder.path(), &options(), report);
+        let repaired = repair(self.folder.path(), &self.options, report);
         assert!(matches!(repaired, Ok(_) | Err(Error::Unfounded(_))), "{repaired:?}");
     }
 
@@ -230,12 +231,29 @@ impl Node {
 
 #[test]
 fn no_random_damage_makes_a_row_wrong_or_keeps_the_store_from_starting() {
+    play(&options(), 2);
+}
+
+/// Nearly every drain makes a run.
+#[test]
+fn nor_does_it_among_many_runs() {
+    play(&Options { write_buffer_bytes: 2 << 10, table_bytes: 16 << 10, ..options() }, 1);
+}
+
+fn play(options: &Options, seeds: u64) {
     let number = |name, default| env::var(name).map_or(default, |number| number.parse().unwrap());
-    for seed in (number("FIRST", 0)..).take(number("SEEDS", 2) as usize) {
+    for seed in (number("FIRST", 0)..).take(number("SEEDS", seeds) as usize) {
         println!("seed {seed}");
         let (folder, random) = (tempfile::tempdir().unwrap(), Rng::with_seed(seed));
-        let mut node =
-            Node { store: None, folder, journal: vec![], rows: BTreeMap::new(), lost: vec![], random };
+        let mut node = Node {
+            store: None,
+            folder,
+            journal: vec![],
+            rows: BTreeMap::new(),
+            lost: vec![],
+            random,
+            options: options.clone(),
+        };
         node.start();
         for _ in 0..10 {
             let refilled = if node.count_lost() > node.rows.len() / 2 { node.refill() } else { Ok(()) };

@@ -1,5 +1,7 @@
 //! Seals find a row that was wrong, stale or lost, and raise no alarm whatever else happens to the store.
 
+#[path = "common/by_hand.rs"]
+mod by_hand;
 #[path = "seals/model.rs"]
 mod model;
 #[path = "common/seals.rs"]
@@ -306,9 +308,7 @@ fn outcomes_may_expire_and_one_that_has_not_may_not_go() {
     let Cell::Outcome(id) = outcome(1_000) else { unreachable!() };
     disk.apply(StoreEdit::Expire(Span::data(), id.uuid.time()));
     let disk = disk.restart(|folder| {
-        let db =
-            DB::open_cf(&rocksdb::Options::default(), folder.join("rows-v2"), ["short", "long", "outcomes"])
-                .unwrap();
+        let db = by_hand::open(folder);
         let family = db.cf_handle("outcomes").unwrap();
         for number in (0..1_000).step_by(3).chain([1_100]) {
             db.delete_cf(family, &outcome(number).listed()[LISTING_PREFIX.len()..]).unwrap();

@@ -13,6 +13,11 @@ use crate::Error;
 const FORMAT: &str = "tessera data folder, format ";
 
 impl DataFolder {
+    /// What a build must speak to open it.
+    pub fn version(&self) -> ClusterVersion {
+        *self.version.lock()
+    }
+
     /// Shuts out the builds that do not speak this version, before anything is written in it. The files are overwritten
     /// in place, which keeps their length, needs no room, and holds the node up for no more than two writes.
     pub fn require(&self, version: ClusterVersion) -> Result<(), Error> {

@@ -1,11 +1,12 @@
 //! What the process has spent.
 
+use std::fmt::Debug;
 use std::fs;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-pub fn spread(mut times: Vec<Duration>) -> String {
+pub fn spread<T: Copy + Debug + Default + Ord>(mut times: Vec<T>) -> String {
     times.sort();
     let quantile =
         |percent| times.get(times.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default();

@@ -18,6 +18,7 @@ mod tests;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
 use tessera_budget::{DiskBudget, Work};
@@ -26,28 +27,39 @@ use tessera_model::Position;
 use super::buffer::Buffer;
 use super::{Buffers, Rows};
 use crate::Error;
-use crate::cell::Family;
+use crate::cell::{Bounds, Family};
 use crate::seals::{Draft, Tally, is_file_of_seals};
-use crate::tables::tuning::DeletedRuns;
+use crate::tables::tuning::{DeletedRuns, Life};
 use crate::tables::{TableFile, TableFiles, Tables, Times};
 
 /// The folder in which files are written before they are adopted. It also has the seals.
 pub struct Workspace {
     pub folder: PathBuf,
     budget: DiskBudget,
-    table_files: TableFiles,
+    /// For each [`Life`].
+    table_files: [TableFiles; 2],
+    /// For each family, whether its last table overlapped no other, as when keys are loaded in order. Such a table sinks
+    /// below level 0, and may never be compacted.
+    has_sunk: [AtomicBool; Family::ALL.len()],
 }
 
 /// A family's rows in finished files, of which the later wins.
 struct Drained {
     paths: Vec<PathBuf>,
     times: Times,
+    deleted_run: Option<Bounds>,
 }
 
 impl Workspace {
     pub fn open(parent: &Path, budget: &DiskBudget) -> io::Result<Self> {
-        let table_files = TableFiles::new(budget, Work::Flush);
-        let workspace = Self { folder: parent.join("drained"), budget: budget.clone(), table_files };
+        let table_files =
+            [Life::Short, Life::Long].map(|life| TableFiles::for_life(budget, Work::Flush, life));
+        let workspace = Self {
+            folder: parent.join("drained"),
+            budget: budget.clone(),
+            table_files,
+            has_sunk: Default::default(),
+        };
         fs::create_dir_all(&workspace.folder)?;
         workspace.empty()?;
         Ok(workspace)
@@ -72,7 +84,7 @@ impl Workspace {
         mut tally: Option<Tally>,
     ) -> Result<Option<Drained>, Error> {
         buffer.take_removals(family);
-        let mut drained = Drained { paths: vec![], times: Times::default() };
+        let mut drained = Drained { paths: vec![], times: Times::default(), deleted_run: None };
         let (mut table, mut deleted_runs) = (None, DeletedRuns::default());
         for leaf in buffer.checked_leaves(family) {
             // Until the applied position has passed a row that has gone wrong here, the journal has the right one.
@@ -92,9 +104,10 @@ impl Workspace {
         tally.into_iter().for_each(Tally::finish);
         let Some(table) = table else { return Ok(None) };
         table.finish()?;
-        if let Some(deleted) = deleted_runs.key() {
+        drained.deleted_run = deleted_runs.longest();
+        if let Some(deleted) = drained.deleted_run.take_if(|_| !tables.tiers.has(family)) {
             let mut table = self.add_table(&mut drained, family)?;
-            table.ask_for_compaction_at(deleted)?;
+            table.ask_for_compaction_at(&deleted.start)?;
             table.finish()?;
         }
         Ok(Some(drained))
@@ -119,7 +132,8 @@ impl Workspace {
 
     fn add_table(&self, drained: &mut Drained, family: Family) -> Result<TableFile, Error> {
         let path = self.folder.join(format!("{}-{}.sst", family.name(), drained.paths.len()));
-        let table = self.table_files.create(family, &path)?;
+        let life = if self.has_sunk[family as usize].load(Relaxed) { Life::Long } else { Life::Short };
+        let table = self.table_files[life as usize].create(family, &path)?;
         drained.paths.push(path);
         Ok(table)
     }
@@ -128,6 +142,7 @@ impl Workspace {
 impl Rows {
     /// Makes all earlier writes durable.
     pub fn drain(&self) -> Result<(), Error> {
+        self.tables.tiers.hold_back();
         let workspace = self.draining.lock();
         // What a failed drain leaves may be all that keeps a full disk from having room again.
         self.drain_in_steps(&workspace, || {}).inspect_err(|_| _ = workspace.empty())
@@ -236,7 +251,14 @@ impl Rows {
             tombstones.finish()?;
         }
         self.tables.times.write().merge(&drained.times);
+        let young_before = self.tables.young_files(family);
         self.tables.link_in(family, &drained.paths)?;
+        workspace.has_sunk[family as usize].store(self.tables.young_files(family) == young_before, Relaxed);
+        drained
+            .deleted_run
+            .take()
+            .into_iter()
+            .for_each(|keys| self.tables.tiers.note_deleted_run(family, keys));
         draft.into_iter().for_each(|draft| draft.adopt(&self.seals, family));
         buffer.set_adopted(family);
         Ok(true)

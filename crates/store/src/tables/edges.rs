@@ -12,6 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 
+use crate::cell::Bounds;
+
 /// A table with less than one part in this many of the usual size goes on, or small ranges would make many tiny ones.
 const TABLE_PARTS: u64 = 64;
 
@@ -19,6 +21,8 @@ const TABLE_PARTS: u64 = 64;
 pub struct Edges {
     /// In order.
     keys: RwLock<Vec<Vec<u8>>>,
+    /// Two more, for a while.
+    asked: RwLock<Option<Bounds>>,
     table_bytes_min: u64,
     cuts_all: AtomicBool,
 }
@@ -27,6 +31,7 @@ impl Edges {
     pub fn new(table_bytes: u64) -> Arc<Self> {
         Arc::new(Self {
             keys: RwLock::default(),
+            asked: RwLock::default(),
             table_bytes_min: table_bytes / TABLE_PARTS,
             cuts_all: AtomicBool::default(),
         })
@@ -39,6 +44,14 @@ impl Edges {
 
     pub fn cut_all(&self, cuts_all: bool) {
         self.cuts_all.store(cuts_all, Relaxed);
+    }
+
+    /// Meanwhile even the smallest table ends at each edge, and at the ends of these keys. One thread at a time.
+    pub fn cutting_at<T>(&self, keys: &Bounds, work: impl FnOnce() -> T) -> T {
+        *self.asked.write() = Some(keys.clone());
+        let result = work();
+        *self.asked.write() = None;
+        result
     }
 
     /// The binding cannot set a partitioner but by name.
@@ -77,13 +90,15 @@ unsafe extern "C" fn find(
 ) {
     // SAFETY: the caller lends so many bytes for the length of the call.
     let (key, keys) = (unsafe { slice::from_raw_parts(key, length) }, edges.keys.read());
-    let edge = keys.get(keys.partition_point(|edge| **edge <= *key)).map_or(&[][..], |edge| edge);
+    let (edge, asked) = (keys.get(keys.partition_point(|edge| **edge <= *key)), edges.asked.read());
+    let asked = asked.iter().flat_map(|keys| [&keys.start, &keys.end]).filter(|end| ***end > *key);
+    let edge = asked.chain(edge).min().map_or(&[][..], |edge| edge);
     // SAFETY: the caller gives a function and the argument that it is meant for.
     unsafe { take(to, edge.as_ptr(), edge.len()) }
 }
 
 extern "C" fn table_bytes_min(Context(edges): &Context) -> u64 {
-    if edges.cuts_all.load(Relaxed) { 0 } else { edges.table_bytes_min }
+    if edges.cuts_all.load(Relaxed) || edges.asked.read().is_some() { 0 } else { edges.table_bytes_min }
 }
 
 extern "C" fn release(_: Box<Context>) {}

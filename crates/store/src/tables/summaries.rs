@@ -1,17 +1,20 @@
-//! Lets a scan under one prefix, such as an account's, read only those tables of level 0 that have its rows.
+//! Lets a scan under one prefix, such as an account's, read only those tables that have its rows.
 //!
-//! Each of the dozens of tables there reaches across all keys, and RocksDB's filters serve no scan. So each gets a
+//! Each of the dozens of tables in level 0 reaches across all keys, and RocksDB's filters serve no scan. So each gets a
 //! [summary]. A quiet account is then missing from most tables, and a busy one has its first page in a few.
+//! Of the [runs] beneath, less is known.
 //!
 //! Summaries exist only in memory, and are made only once scans ask for them. A table without one is simply read.
 //! `journal/store-summaries.md` has the reasons.
 
+mod runs;
 mod summary;
 #[cfg(test)]
 mod tests;
 
 use std::fs::File;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -25,8 +28,10 @@ use rocksdb::LiveFile;
 use tessera_budget::Work;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+pub use self::runs::Reaches;
+use self::runs::Runs;
 use self::summary::{Builder, Holding, Prefix, Summary};
-pub use self::summary::{Suffix, last_suffix};
+pub use self::summary::{Suffix, Suffixes, last_suffix};
 use super::{Tables, path_of};
 use crate::cell::{Bounds, Family};
 use crate::damage::{Outline, read_back_by};
@@ -53,6 +58,7 @@ impl TableId {
 #[derive(Default)]
 pub struct Summaries {
     tables: RwLock<Vec<Table>>,
+    runs: RwLock<Runs>,
     /// No table has been added since the last ones were summarized.
     are_current: AtomicBool,
     /// Since one was.
@@ -64,6 +70,7 @@ pub struct Summaries {
 struct Table {
     name: String,
     family: Family,
+    bytes: u64,
     /// `None` if it has a span's tombstone, or could not be read.
     summary: Option<(TableId, Summary)>,
 }
@@ -78,11 +85,15 @@ impl Summaries {
         let Some(prefix) = Prefix::of_all(keys) else { return vec![] };
         let (first, last, tables) =
             (prefix.suffix(&keys.start), prefix.suffix(&keys.end), self.tables.read());
-        let lacks = |summary: &Summary| {
-            summary.holding(prefix).is_none_or(|it| *it.suffixes.end() < first || last < *it.suffixes.start())
-        };
+        let misses = |suffixes: &RangeInclusive<Suffix>| *suffixes.end() < first || last < *suffixes.start();
+        let lacks = |summary: &Summary| summary.holding(prefix).is_none_or(|it| misses(&it.suffixes));
         let summaries = tables.iter().filter(|table| table.family == family).flat_map(|table| &table.summary);
-        summaries.filter(|(_, summary)| lacks(summary)).map(|(id, _)| *id).collect()
+        let mut without: Vec<_> =
+            summaries.filter(|(_, summary)| lacks(summary)).map(|(id, _)| *id).collect();
+        if family == Family::Long {
+            without.extend(self.runs.read().across(keys, prefix).filter(|it| misses(&it.1)).map(|it| it.0));
+        }
+        without
     }
 
     /// A key strictly within these values' keys, by which a scan will probably have found more than so many rows.
@@ -94,12 +105,25 @@ impl Summaries {
         let directed = |low: Suffix, high: Suffix| if reverse { (!high, !low) } else { (low, high) };
         let (start, _) = directed(prefix.suffix(&keys.start), prefix.suffix(&keys.end));
         let (mut firsts, mut parts) = (Vec::new(), Vec::new());
-        for (_, summary) in self.tables.read().iter().flat_map(|table| &table.summary) {
+        let (mut young_rows, mut young_bytes) = (0, 0);
+        for Table { family, bytes, summary, .. } in self.tables.read().iter() {
+            let Some((_, summary)) = summary else { continue };
+            young_bytes += if *family == Family::Long { *bytes } else { 0 };
             let Some(Holding { suffixes, rows, quantiles }) = summary.holding(prefix) else { continue };
+            young_rows += if *family == Family::Long { rows } else { 0 };
             let (first, last) = directed(*suffixes.start(), *suffixes.end());
             if start <= first {
                 let ends = quantiles.iter().map(|&quantile| directed(quantile, quantile).0).chain([last]);
                 parts.extend(ends.map(|end| (end, rows as f32 / (quantiles.len() + 1) as f32)));
+                firsts.push(first);
+            }
+        }
+        // The runs probably have as many rows for their size as level 0. A single row there says nothing.
+        let rows_per_byte = young_rows.saturating_sub(1) as f32 / young_bytes.max(1) as f32;
+        for (_, suffixes, bytes) in self.runs.read().across(keys, prefix) {
+            let (first, last) = directed(*suffixes.start(), *suffixes.end());
+            if start <= first {
+                parts.push((last, bytes as f32 * rows_per_byte));
                 firsts.push(first);
             }
         }
@@ -144,8 +168,11 @@ impl Summaries {
             self.are_current.store(true, Relaxed);
             self.scans.store(0, Relaxed);
         }
-        let mut files = tables.db.live_files().unwrap_or_default();
-        files.retain(|file| file.level == 0);
+        let files = tables.db.live_files().unwrap_or_default().into_iter();
+        let (files, mut deeper): (Vec<_>, Vec<_>) = files.partition(|file| file.level == 0);
+        deeper.retain(|file| file.column_family_name == Family::Long.name());
+        let runs = self.runs.read().renewed(tables, &deeper, || are_wanted && !*self.is_stopped.lock());
+        let _freed_unlocked = std::mem::replace(&mut *self.runs.write(), runs);
         let is_gone = |table: &mut Table| files.iter().all(|file| file.name != table.name);
         let freed_unlocked: Vec<_> = self.tables.write().extract_if(.., is_gone).collect();
         drop(freed_unlocked);
@@ -153,7 +180,7 @@ impl Summaries {
         for file in files.into_iter().filter(|file| are_wanted && is_new(file)) {
             if let Some(family @ (Family::Short | Family::Long)) = Family::named(&file.column_family_name) {
                 let summary = self.summarize(tables, &path_of(&file, tables.db.path()));
-                self.tables.write().push(Table { name: file.name, family, summary });
+                self.tables.write().push(Table { name: file.name, family, bytes: file.size as u64, summary });
             }
         }
     }

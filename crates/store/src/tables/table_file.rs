@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessera_budget::{DiskBudget, Work};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::tuning;
+use super::tuning::{self, Life};
 use crate::Error;
 use crate::cell::{Bounds, Family};
 use crate::damage::{is_bad_sector, read_back};
@@ -40,7 +40,11 @@ pub struct TableFile {
 
 impl TableFiles {
     pub fn new(budget: &DiskBudget, work: Work) -> Self {
-        Self(Arc::new(tuning::adopted_tables(budget, work)))
+        Self::for_life(budget, work, Life::Long)
+    }
+
+    pub fn for_life(budget: &DiskBudget, work: Work, life: Life) -> Self {
+        Self(Arc::new(tuning::adopted_tables(budget, work, life)))
     }
 
     #[expect(unsafe_code, reason = "the binding's writer cannot own its options")]

@@ -1,6 +1,5 @@
 //! Rows that changed in memory, as during a compaction, and then got a block whose checksum holds.
 
-use rocksdb::DB;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bad_sectors::{Fault, SECTOR};
@@ -10,8 +9,7 @@ use super::*;
 /// Changes the row that is so far into its family, and has RocksDB write it again.
 fn change(disk: &mut Disk, family: &str, index: usize, change: impl FnOnce(&mut Vec<u8>, &mut Vec<u8>)) {
     disk.store = None;
-    let rows = disk.folder.path().join("rows-v2");
-    let db = DB::open_cf(&rocksdb::Options::default(), rows, ["short", "long", "outcomes"]).unwrap();
+    let db = by_hand::open(disk.folder.path());
     let family = db.cf_handle(family).unwrap();
     let (key, stored) = db.iterator_cf(family, rocksdb::IteratorMode::Start).nth(index).unwrap().unwrap();
     db.delete_cf(family, &key).unwrap();

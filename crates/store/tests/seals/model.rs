@@ -38,14 +38,17 @@ struct Run {
     journal: Vec<Vec<Edit>>,
     clock: u64,
     copies: u64,
+    /// Then the ledger rows end in ids like those of requests.
+    has_ids: bool,
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, change: impl FnOnce(&mut Options, &mut Rng)) -> Self {
         let mut random = Rng::with_seed(seed);
         let bytes = random.choice([2_000, 20_000, 200_000, 2_000_000]).unwrap();
-        let (folder, options) =
+        let (folder, mut options) =
             (tempfile::tempdir().unwrap(), Options { write_buffer_bytes: bytes, ..Options::small() });
+        change(&mut options, &mut random);
         let store = Some(Store::open(folder.path(), &options).unwrap());
         Self {
             store,
@@ -56,6 +59,7 @@ impl Run {
             journal: vec![],
             clock: RETENTION,
             copies: 0,
+            has_ids: false,
         }
     }
 
@@ -73,6 +77,11 @@ impl Run {
         let ago = if self.random.u8(..4) == 0 { self.random.u64(..RETENTION) } else { 0 };
         match self.random.u8(..4) {
             0 => Cell::Value(home),
+            1 if self.has_ids => {
+                let id = u128::from(1_800_000_000_000 + self.clock - ago) << 80 | 7 << 76 | 2 << 62;
+                let leg = ["", "/0001"][self.random.usize(..2)];
+                Cell::Value(Key::new([&home[..], format!("/{:032x}{leg}", !id).as_bytes()].concat()))
+            }
             1 => Cell::Value(Key::new(
                 [&home[..], format!("/{:032x}", !(self.clock - ago)).as_bytes()].concat(),
             )),
@@ -273,13 +282,8 @@ impl Run {
         self.store().release(self.store().applied_position().next()).unwrap();
         self.store = None;
         let rows = self.folder.path().join("rows-v2");
-        let db = DB::open_cf_for_read_only(
-            &rocksdb::Options::default(),
-            &rows,
-            ["short", "long", "outcomes"],
-            false,
-        )
-        .unwrap();
+        let db = DB::open_cf_with_opts_for_read_only(&Default::default(), &rows, by_hand::families(), false)
+            .unwrap();
         let mut tables = db.live_files().unwrap();
         tables
             .retain(|table| table.column_family_name != "default" && table.num_entries > table.num_deletions);
@@ -315,38 +319,58 @@ fn image_of(folder: &Path) -> TempDir {
     }
 }
 
+fn seeds(usual: &str) -> impl Iterator<Item = u64> {
+    let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
+}
+
 #[test]
 fn no_history_of_writes_copies_expiry_repairs_and_crashes_raises_an_alarm() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..8".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
-        let mut run = Run::new(seed);
-        for _ in 0..STEPS {
-            let kind = run.random.u8(..40);
-            if let Some(image) = run.live(kind < 6) {
-                run.store = None;
-                run.folder = image;
-                if kind == 0 {
-                    _ = fs::remove_file(run.folder.path().join("drained/seals"));
-                }
-                run.start();
-            } else if kind == 6 {
-                run.damage();
-                run.start();
-            }
-        }
-        assert_all_hold(run.store());
-        let horizon = run.uuid(run.clock - RETENTION).time();
-        run.rows.retain(|cell, _| !matches!(cell, Cell::Outcome(id) if id.uuid.time() < horizon));
-        assert!(run.read_all(run.store()).unwrap().into_iter().eq(run.rows.values().cloned().map(Some)));
+    seeds("0..8").for_each(|seed| play(Run::new(seed, |_, _| {}), STEPS));
+}
 
-        // The seals are still of use.
-        let cell = balance(0);
-        let edits =
-            vec![Edit::Rewrite(writes([cell.clone()], &row(1)), vec![Met::of(cell.view(), row(2).as_ref())])];
-        run.journal.push(edits);
-        run.write();
-        assert_eq!(prove_all(run.store()).unwrap().broken.len(), 1);
+/// Every few drains make a run, and merges take many steps. Every other store begins in levels.
+#[test]
+fn nor_does_one_in_which_tiers_begin_and_are_merged_all_the_time() {
+    for seed in seeds("0..4") {
+        let run = Run::new(seed, |options, random| {
+            (options.write_buffer_bytes, options.table_bytes) =
+                (random.usize(200..1_000), random.u64(1_000..20_000));
+            options.is_new_in_tiers = seed % 2 == 0;
+        });
+        play(Run { has_ids: true, ..run }, STEPS / 3);
     }
+}
+
+fn play(mut run: Run, tiers_begin_at: usize) {
+    for step in 0..STEPS {
+        if step == tiers_begin_at {
+            run.store().begin_tiers().unwrap();
+        }
+        let kind = run.random.u8(..40);
+        if let Some(image) = run.live(kind < 6) {
+            run.store = None;
+            run.folder = image;
+            if kind == 0 {
+                _ = fs::remove_file(run.folder.path().join("drained/seals"));
+            }
+            run.start();
+        } else if kind == 6 {
+            run.damage();
+            run.start();
+        }
+    }
+    assert_all_hold(run.store());
+    let horizon = run.uuid(run.clock - RETENTION).time();
+    run.rows.retain(|cell, _| !matches!(cell, Cell::Outcome(id) if id.uuid.time() < horizon));
+    assert!(run.read_all(run.store()).unwrap().into_iter().eq(run.rows.values().cloned().map(Some)));
+
+    // The seals are still of use.
+    let cell = balance(0);
+    let edits =
+        vec![Edit::Rewrite(writes([cell.clone()], &row(1)), vec![Met::of(cell.view(), row(2).as_ref())])];
+    run.journal.push(edits);
+    run.write();
+    assert_eq!(prove_all(run.store()).unwrap().broken.len(), 1);
 }

@@ -11,6 +11,7 @@ use crate::cell::Bounds;
 use crate::rows::head;
 
 /// A key's *prefixes* end with a separator. Only the first few count, and only within so many bytes.
+/// Tables store [what follows them](super::Reaches), so none of this may change.
 const PREFIXES_MAX: usize = 6;
 const PREFIX_BYTES_MAX: usize = 128;
 /// A bucket is a cache line. It is half full on average, and about one in 300 is full.
@@ -23,7 +24,7 @@ fn is_separator(byte: &u8) -> bool {
     b"/:#|".iter().fold(false, |is_one, separator| is_one | (byte == separator))
 }
 
-fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
     let ends = key.iter().zip(1..=PREFIX_BYTES_MAX).filter(|(byte, _)| is_separator(byte));
     ends.map(|(_, end)| &key[..end]).take(PREFIXES_MAX)
 }
@@ -48,7 +49,7 @@ pub struct Prefix<'a> {
 }
 
 impl<'a> Prefix<'a> {
-    fn new(bytes: &'a [u8]) -> Self {
+    pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes, hash: xxh3_64(bytes) }
     }
 
@@ -64,6 +65,10 @@ impl<'a> Prefix<'a> {
     /// The key has this prefix, or is above all that have it.
     pub fn suffix(self, key: &[u8]) -> Suffix {
         key.strip_prefix(self.bytes).map_or(Suffix::MAX, head)
+    }
+
+    pub fn length(self) -> u8 {
+        self.bytes.len() as u8
     }
 
     pub fn key(self, suffix: Suffix) -> Vec<u8> {
@@ -98,8 +103,9 @@ struct Bucket {
     sum: u32,
 }
 
+/// All from the least to the greatest.
 #[derive(Clone, Copy)]
-struct Suffixes {
+pub struct Suffixes {
     least: Suffix,
     greatest: Suffix,
     /// The exclusive or of those.
@@ -107,15 +113,26 @@ struct Suffixes {
 }
 
 impl Suffixes {
-    const NONE: Self = Self { least: Suffix::MAX, greatest: 0, sum: Suffix::MAX };
+    pub const BYTES: usize = 3 * size_of::<Suffix>();
+    pub const NONE: Self = Self { least: Suffix::MAX, greatest: 0, sum: Suffix::MAX };
 
     /// A sum that was wrong stays wrong.
-    fn add(&mut self, suffix: Suffix) {
+    pub fn add(&mut self, suffix: Suffix) {
         let (least, greatest) = (self.least.min(suffix), self.greatest.max(suffix));
         *self = Self { least, greatest, sum: self.sum ^ self.least ^ self.greatest ^ least ^ greatest };
     }
 
-    fn checked(self) -> RangeInclusive<Suffix> {
+    pub fn encode(self) -> Vec<u8> {
+        [self.least, self.greatest, self.sum].map(Suffix::to_le_bytes).concat()
+    }
+
+    pub fn decode(bytes: &[u8; Self::BYTES]) -> Self {
+        let [least, greatest, sum] =
+            std::array::from_fn(|index| Suffix::from_le_bytes(bytes.as_chunks().0[index]));
+        Self { least, greatest, sum }
+    }
+
+    pub fn checked(self) -> RangeInclusive<Suffix> {
         if self.least ^ self.greatest == self.sum { self.least..=self.greatest } else { 0..=Suffix::MAX }
     }
 }

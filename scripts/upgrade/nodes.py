@@ -28,6 +28,7 @@ class Cluster:
         self.folder = folder
         self.command = command
         self.ports = {f"n{number + 1}": first_port + 3 * number for number in range(size)}
+        self.flags: list[str] = []
         self._anchors = anchors
         self._nodes: dict[str, subprocess.Popen[str]] = {}
         self._commands: list[subprocess.Popen[str]] = []
@@ -35,7 +36,7 @@ class Cluster:
     def start(self, name: str, binary: Path) -> subprocess.Popen[str]:
         seeds = ",".join(f"127.0.0.1:{port + 1}" for port in self.ports.values())
         line = f"serve --name {name} --data-dir {name} --listen 127.0.0.1:{self.ports[name]} --join {seeds}"
-        words = [str(binary), *line.split(), "--anchors", self._anchors, *self._certs(name)]
+        words = [str(binary), *line.split(), "--anchors", self._anchors, *self.flags, *self._certs(name)]
         with open(self.folder / f"{name}.log", "a") as log:
             self._nodes[name] = subprocess.Popen(words, cwd=self.folder, stderr=log, text=True)
         return self._nodes[name]

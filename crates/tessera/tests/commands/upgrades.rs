@@ -14,6 +14,10 @@ fn formats(dev: &Dev, name: &str) -> [u32; 2] {
     })
 }
 
+fn has_tiers(dev: &Dev, name: &str) -> bool {
+    fs::exists(format!("{}/current/store/has-tiers", dev.text(name, "data_dir"))).unwrap()
+}
+
 #[test]
 fn a_new_cluster_begins_at_the_newest_version() {
     assert!(tessera("--version").succeeds().ends_with("(cluster versions 9 to 10)"));
@@ -53,10 +57,12 @@ fn finalize_under_load(from: u32) {
         dev.spawn("bench transfer --accounts 100 --rate 300 --seconds 3 --moves-per-second 2".split(' '));
     eventually("transfers commit", || load.stderr().contains("commits/s").then_some(()));
     assert_eq!(formats(&dev, "n2"), [from; 2]);
+    assert!(!has_tiers(&dev, "n2"));
     assert_eq!(dev.json("upgrade finalize")["version"], 10);
     load.wait().succeeds();
     assert_eq!(dev.json("status")["cluster_version"], 10);
     eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [10, 10]).then_some(()));
+    eventually("its store has tiers", || has_tiers(&dev, "n2").then_some(()));
 }
 
 #[test]

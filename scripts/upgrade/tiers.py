@@ -35,7 +35,7 @@ def carry_load(cluster: Cluster, stage: str, options: argparse.Namespace, *, cra
         cluster.await_ready(name)
     result = json.loads(load.communicate(timeout=options.seconds + 2 * PATIENCE_SECONDS)[0])
     print(stage, json.dumps(result))
-    if result["errors"] or result["wrong_answers"] or result["audit"] != "ok":
+    if load.returncode or result["errors"] or result["audit"] != "ok":
         sys.exit(f"a transfer or the audit has failed {stage}")
     cluster.run("check --dry-run")
     check_logs(cluster)

@@ -42,8 +42,6 @@ features! {
     /// A check is a whole hash, and not its lowest 16 bits.
     has_wide_checks since V9;
 
-    /// Long keys and outcomes are compacted in tiers, in more levels than release 0.9.0 opens.
-    has_tiers since V10;
     /// Replicas tell each other of the rows' seals, and journal what they find.
     has_seals since V10;
     /// One move adds or drops two replicas.

@@ -64,4 +64,8 @@ features! {
     has_untold_votes since V10;
     /// Only the writers within a scan's spans are voted above it.
     has_scans_by_span since V10;
+    /// A learner is sent no shares, and is not waited for, during a long copy.
+    has_learners_aside since V10;
+    /// The tail of a copy says whose writes it has, so that the end need not repeat them.
+    has_effects_in_tails since V10;
 }

@@ -25,7 +25,8 @@ use crate::format::disk::ReadId;
 #[derive(Clone, Debug)]
 pub struct Lanes {
     pub threads: Arc<dyn LaneThreads>,
-    /// A turn forks only if the lanes other than the fullest have this many inputs together. Fewer do not pay for waking a thread.
+    /// A turn forks only if the lanes other than the fullest have this many inputs together, where a message counts once for
+    /// each rider that its replica's attempts have lately had. Fewer do not pay for waking a thread.
     pub fork_inputs: usize,
 }
 

@@ -146,12 +146,17 @@ impl Context {
     }
 
     pub fn plight(&self, node: NodeId, range: RangeId) -> Option<Plight> {
-        self.plights(node, range).find(|&plight| plight != Plight::Convicted)
+        self.plights(node, range).find(|plight| !matches!(plight, Plight::Convicted | Plight::Aside))
     }
 
     /// Its last packet has said that its rows of that range do not add up (W12).
     pub fn is_convicted(&self, node: NodeId, range: RangeId) -> bool {
         self.plights(node, range).any(|plight| plight == Plight::Convicted)
+    }
+
+    /// Its last packet has said that it is a learner of that range, in the midst of a long copy.
+    pub fn is_aside(&self, node: NodeId, range: RangeId) -> bool {
+        self.plights(node, range).any(|plight| plight == Plight::Aside)
     }
 
     fn plights(&self, node: NodeId, range: RangeId) -> impl Iterator<Item = Plight> {

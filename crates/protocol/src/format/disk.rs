@@ -261,6 +261,8 @@ pub enum BulkWork {
     /// Set writes aside, oldest first. They win over every chunk of the copy, earlier or later.
     /// Ends in [`Completion::Staged`].
     StageTail(CopyId, Vec<Writes>),
+    /// Few more rows will come, so do now what the seal would have to. Ends in [`Completion::Staged`].
+    Finish(CopyId),
     /// Make all that was staged durable, with the note. A crash before the seal leaves the copy as it was at its last
     /// checkpoint, and more can then be added. It does nothing unless just so many chunks were staged since the store
     /// was opened, because one may have been refused. It ends in no completion.

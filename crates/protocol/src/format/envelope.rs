@@ -215,6 +215,8 @@ pub enum Plight {
     Quarantined,
     /// Its rows do not add up (W12). That alone does not strand it, so this is listed beside any other plight.
     Convicted,
+    /// It is a learner that wants nothing but its copy for now. That does not strand it either.
+    Aside,
 }
 
 impl Plight {

@@ -70,7 +70,9 @@ impl Proposer {
     pub fn coordinate(context: &mut Context, shares: &[(Electorate, Share)], keeps_commit: bool) -> Self {
         for (electorate, share) in shares {
             for &node in electorate.holders() {
-                context.send(node, Message::Share(share.id, ToShare::PreAccept(share.clone())));
+                if electorate.has_voter(node) || !context.is_aside(node, electorate.range) {
+                    context.send(node, Message::Share(share.id, ToShare::PreAccept(share.clone())));
+                }
             }
         }
         context.pass_on_lag(shares);

@@ -41,7 +41,7 @@ impl Replica {
             (self.plight, self.is_listed_as_convicted) = (plight, is_convicted);
             let id = self.group.id();
             context.on_node(move |context| {
-                context.node.stranded.retain(|&(range, _)| range != id);
+                context.node.stranded.retain(|&(range, plight)| range != id || plight == Plight::Aside);
                 context.node.stranded.extend(plight.map(|plight| (id, plight)));
                 context.node.stranded.extend(is_convicted.then_some((id, Plight::Convicted)));
             });

@@ -37,6 +37,7 @@ impl Store {
                 self.staged.entry(copy).or_default().tail.extend(tail);
                 Some(staged(copy))
             }
+            BulkWork::Finish(copy) => Some(staged(copy)),
             BulkWork::MakeWay(_)
             | BulkWork::Confine(..)
             | BulkWork::Spare(..)

@@ -296,7 +296,7 @@ fn a_copy_does_not_go_on_from_a_source_that_has_less_than_its_bookmark() {
     cluster.back_up(2);
     cluster.stall_journal(2, ms(500));
     let tails = cluster.hold_messages(|_, message| {
-        matches!(message, Message::Range(_, ToRange::Piece { piece, .. }) if matches!(**piece, Piece::Tail(_)))
+        matches!(message, Message::Range(_, ToRange::Piece { piece, .. }) if matches!(**piece, Piece::Tail(_) | Piece::Effects(..)))
     });
     cluster.run_until(|cluster| !cluster.held(tails).is_empty());
     cluster.lift(tails);

@@ -3,7 +3,7 @@
 use tessera_map::{Cause, Change};
 use tessera_model::{Key, Operation, Request, RequestId, Transaction, Value};
 use tessera_protocol::report::{Condition, CopyProgress, Event};
-use tessera_sim::Trace;
+use tessera_sim::{Trace, Versions};
 
 use super::*;
 
@@ -361,10 +361,12 @@ fn a_drain_ends_although_its_range_grows_faster_than_its_sources_can_read() {
     assert!(has_moved(&cluster), "the drain never ends");
 }
 
-/// Rows of 200 kB a second are added under the prefix. They reach the learner twice, as shares and as a tail.
-fn repair_over_a_link(bytes_per_second: u64, prefix: &str) {
-    let mut cluster =
-        loaded(|plan| (plan.limits.tail_bytes, plan.settings.copy_bytes_per_second) = (256 << 10, 1 << 20));
+/// Rows of 200 kB a second are added under the prefix. They reach the learner as a tail, and as shares unless it stands aside.
+fn repair_over_a_link(versions: Versions, bytes_per_second: u64, prefix: &str) {
+    let mut cluster = loaded(|plan| {
+        (plan.limits.tail_bytes, plan.settings.copy_bytes_per_second) = (256 << 10, 1 << 20);
+        plan.versions = versions;
+    });
     cluster.narrow(4, bytes_per_second);
     cluster.destroy(3);
     cluster.propose(1, Change::Drain(NodeId(3)));
@@ -380,20 +382,20 @@ fn repair_over_a_link(bytes_per_second: u64, prefix: &str) {
     }
     assert!(cluster.count(Event::CopyOutrun) > 0);
     cluster.run_for(FORGETTING);
-    assert!(cluster.stored_rows(4) == cluster.stored_rows(1));
+    assert!(cluster.stored_rows(4) == cluster.stored_rows(1), "the new replica has not kept up");
 }
 
 /// The new rows lie among the others, or beyond them.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_the_link() {
-    ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(560_000, prefix));
+    ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(Versions::Previous, 560_000, prefix));
 }
 
-/// An open bug. See the README. The link would do for a replica.
+/// An open bug. See the README. The copy ends, but the learner then falls behind.
 #[test]
-#[should_panic(expected = "the repair never ends")]
+#[should_panic(expected = "the new replica has not kept up")]
 fn a_repair_ends_although_its_link_cannot_carry_the_writes_twice() {
-    repair_over_a_link(330_000, "k0.z");
+    repair_over_a_link(Versions::Newest, 330_000, "k0.z");
 }
 
 /// The outcomes of declined requests do not say when they were written, so no chunk can leave them out.

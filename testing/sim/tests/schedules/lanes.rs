@@ -44,6 +44,34 @@ fn the_order_in_which_lanes_run_changes_no_packet_and_no_record() {
     }
 }
 
+/// `L-by-messages`. A pause has the coordinator take all the calls in one turn.
+#[test]
+fn a_few_full_bundles_are_worth_a_fork_and_a_few_lone_writes_are_not() {
+    for (riders, forks) in [(1, false), (40, true)] {
+        let mut cluster = Script::with(Plan { lanes: LanePlan::Sparing(3, 24), ..three_lanes() });
+        cluster.run_for(FORGETTING);
+        let mut before = 0;
+        for round in 0..12 {
+            if round == 11 {
+                before = cluster.report(2).counters.get(Event::TurnForked);
+            }
+            cluster.pause(4, ms(1));
+            for (list, rider) in
+                LISTS.into_iter().flat_map(|list| (0..riders).map(move |rider| (list, rider)))
+            {
+                cluster.write(
+                    4,
+                    vec![],
+                    vec![Operation::Append(Key::new(format!("{list}.{rider}")), Value::new("x,"))],
+                );
+            }
+            cluster.run_for(ms(5));
+        }
+        let after = cluster.report(2).counters.get(Event::TurnForked);
+        assert_eq!(after > before + 1, forks, "{} forks for {riders} riders", after - before);
+    }
+}
+
 /// `L-unsynced`.
 #[test]
 fn the_votes_of_every_lane_wait_for_the_one_sync() {

@@ -136,6 +136,11 @@ impl Timing {
         self.learner
     }
 
+    /// A copy that has taken this long is worth its learner's standing aside. The voters' floors have only begun to wait for it.
+    pub(crate) fn long_copy(&self) -> Duration {
+        self.straggler / 2
+    }
+
     /// For how long a copy runs before its source may be judged slow.
     pub(crate) fn source_trial(&self) -> Duration {
         self.straggler * 2

@@ -76,7 +76,7 @@ impl Executor {
             self.note_uncertified(effect.at);
             self.note_replayed_tallies(context, group, effect.at);
         }
-        pass_on(context, group, Some(copies), &effect.writes);
+        pass_on(context, group, Some(copies), &effect);
         if !met.is_empty() {
             self.last_edit = position;
             context.journal.rewrites(&met).append(&effect.writes);

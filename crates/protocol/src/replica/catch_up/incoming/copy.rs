@@ -7,8 +7,10 @@ use tessera_model::{CopyHash, CopyId, Instant, Key, NodeId, Row, Span, Timestamp
 use crate::context::{Context, Permit};
 use crate::format::attempt::Effect;
 use crate::format::disk::{BulkWork, Deletions, Disorder, OwnRows, Spared};
+use crate::format::floor::Floors;
 use crate::format::message::{CopyRequest, History, Piece, ToRange};
 use crate::format::preimages::Preimages;
+use crate::replica::catch_up::aside::Stance;
 use crate::replica::catch_up::bookmark::Bookmarks;
 use crate::replica::catch_up::source::Odometer;
 use crate::replica::catch_up::{Holdings, tallies};
@@ -26,6 +28,7 @@ pub(super) struct IncomingCopy {
     pub source: NodeId,
     /// `None` if it is of the whole range.
     pub half: Option<Span>,
+    pub stance: Stance,
     pub odometer: Odometer,
     pub pulled_at: Instant,
     /// The first pull since which no piece has come, or been asked for again.
@@ -40,6 +43,8 @@ pub(super) struct IncomingCopy {
     /// The chunks, tails and seals that the disk is busy with.
     pub staging: u32,
     pub remembered: Vec<Effect>,
+    /// By the source, as of the last effects.
+    pub forgotten: Floors,
     pub late_effects: LateEffects,
     pub named: BTreeMap<Key, Option<Row>>,
     pub is_secondhand: bool,
@@ -82,6 +87,7 @@ impl IncomingCopy {
             is_repair,
             source,
             half,
+            stance: Stance::default(),
             odometer: Odometer::new(context),
             pulled_at: context.now(),
             idle_since: None,
@@ -91,6 +97,7 @@ impl IncomingCopy {
             chunks: 0,
             staging: 0,
             remembered: Vec::new(),
+            forgotten: Floors::default(),
             late_effects: LateEffects::default(),
             named: BTreeMap::new(),
             is_secondhand: false,
@@ -126,7 +133,7 @@ impl IncomingCopy {
     pub fn resume(&mut self, context: &mut Context, ours: Holdings) {
         self.bookmarks.iter_mut().for_each(Bookmarks::rewind);
         (self.chunk, self.remembered, self.received, self.received_before) = Default::default();
-        self.preimages = Preimages::default();
+        (self.preimages, self.stance) = Default::default();
         self.request = CopyId(context.random.u64(..));
         self.ask(context, ours);
     }
@@ -136,6 +143,30 @@ impl IncomingCopy {
         let is_one = matches!(piece, Piece::Preimages(_));
         if std::mem::replace(&mut self.has_new_preimages, is_one) && !is_one {
             self.spared.preimages = self.preimages.for_copy_to(context.me);
+        }
+    }
+
+    pub fn remember(&mut self, effects: Vec<Effect>, forgotten: Floors) {
+        self.remembered.extend(effects);
+        if self.forgotten != forgotten {
+            self.remembered.retain(|effect| !forgotten.covers(effect.id));
+            self.forgotten = forgotten;
+        }
+    }
+
+    /// Leaves the effects that the source remembers at the end, in the order of their timestamps.
+    pub fn settle_remembered(&mut self, History { range, progress, .. }: &History) {
+        let is_open = |effect: &Effect| range.generation(effect.id.generation).is_some();
+        self.remembered.retain(|effect| is_open(effect) && !progress.forgotten.covers(effect.id));
+        self.remembered.sort_by_key(|effect| (effect.at, effect.id.attempt, effect.id.generation));
+    }
+
+    /// What lies beyond its last bookmark cannot be staged yet.
+    pub fn on_pass_ended(&mut self, context: &mut Context) {
+        self.stance = Stance::Back;
+        if self.bookmarks.is_none() {
+            self.stage(context, vec![BulkWork::Finish(self.id)]);
+            self.stance = Stance::Finishing(self.staging);
         }
     }
 

@@ -11,8 +11,9 @@ import sys
 import time
 from pathlib import Path
 
-from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster
 from roll import LAST_RELEASE, NAMES, ROOT, build_old, check_logs
+
+from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster
 
 SMALL_STORE = ["--write-buffer", "32KiB", "--disk-quota", "1GiB"]
 LOAD = "bench transfer --any-cluster --json --accounts 2000 --row-bytes 1000 --statements-per-second 50"

@@ -136,6 +136,8 @@ pub enum Change {
     Disk(NodeId, NonZeroU64),
     /// Only the member proposes it. Since version 10.
     Condition(NodeId, Condition),
+    /// The key is to have so many gatherers, or with 0 is no longer hot. Only its replicas propose that. Since version 10.
+    Gather(Key, u8),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -304,6 +306,7 @@ impl Draft {
             }
             Change::Disk(node, bytes) => self.set_room(node, |room| room.disk_bytes = Some(bytes)),
             Change::Condition(node, condition) => self.set_room(node, |room| room.condition = condition),
+            Change::Gather(ref key, gatherers) => self.map.set_gatherers(key, gatherers),
             Change::Capacity(node, capacity) => self.set_room(node, |room| room.capacity = Some(capacity)),
             Change::Readdress { node, ref peer_address, ref client_address } => {
                 self.readdress(node, peer_address, client_address)

@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use tessera_model::{Key, Span};
 
-use crate::{Delta, Destination, Edit, Gauge, Generation, Header, Map, Move, Range, Step, Usage};
+use crate::{Delta, Destination, Edit, Gauge, Generation, Header, HotKey, Map, Move, Range, Step, Usage};
 
 /// Counting by ones never gets from here to the end of the numbers.
 const COUNT_MAX: u64 = 1 << 62;
@@ -52,6 +52,7 @@ impl Map {
             && (1..=5).contains(&settings.replicas)
             && settings.copy_bytes_per_second.min(bytes).min(load) > 0
             && self.archive().is_none_or(|archive| Destination::TICKS.contains(&archive.destination.tick))
+            && HotKey::are_possible(self.hot_keys())
             && self.ranges.contains_key(&Span::data().start)
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
-use crate::{ArchiveSetting, AutoLimits, Change, Map, Refusal, Restored, Revoked, Settings};
+use crate::{ArchiveSetting, AutoLimits, Change, HotKey, Map, Refusal, Restored, Revoked, Settings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -100,12 +100,13 @@ pub(crate) struct V10 {
     /// The first epoch of this version.
     pub since: Epoch,
     pub auto_limits: AutoLimits,
+    pub hot_keys: Arc<[HotKey]>,
 }
 
 impl V10 {
     /// As a new cluster has it, and one that has just been upgraded.
     pub fn since(since: Epoch, settings: &Settings) -> Self {
-        Self { since, auto_limits: AutoLimits::of(&settings.autopilot) }
+        Self { since, auto_limits: AutoLimits::of(&settings.autopilot), hot_keys: Arc::default() }
     }
 }
 

@@ -8,6 +8,7 @@ use serde::Serialize;
 use tessera_protocol::report::Event;
 
 use crate::START;
+use crate::accounts::Account;
 use crate::clients::Call;
 use crate::cluster::{Cluster, Usage};
 use crate::layout::MachineId;
@@ -19,6 +20,8 @@ pub struct Report {
     pub totals: Vec<Waits>,
     /// Struck or not.
     pub p99_ms: f64,
+    /// The transfers of the hottest account that were answered in good time, and within the measured part of the load.
+    pub hottest_per_second: f64,
     pub timeline: Vec<Period>,
     pub per_call: Costs,
     /// The most of any one node.
@@ -35,6 +38,10 @@ pub struct Report {
     /// The nodes that are flagged at its end, of those that the fault strikes and of the others.
     pub slow_struck: usize,
     pub slow_others: usize,
+    /// The keys that have gatherers at its end, and how many.
+    pub gatherers: Vec<u8>,
+    pub forwarded: u64,
+    pub taken_back: u64,
     /// Of the attempts of the whole run.
     pub fast_path_percent: f64,
     pub audit_failure: Option<String>,
@@ -92,12 +99,21 @@ impl Report {
             flagged.partition(|member| cluster.fault.strikes(MachineId::at(&member.profile.peer_address)));
         let mut all = Vec::from_iter(measured_calls.iter().map(wait_ms));
         all.sort_by(f64::total_cmp);
+        let answered =
+            calls.iter().filter(|call| call.wait.is_some_and(|wait| measured.contains(&(call.sent + wait))));
+        let hottest = answered.filter(|call| {
+            call.task.kind() == Kind::Transfers && call.task.accounts().contains(&Account::HOTTEST)
+        });
         Self {
+            hottest_per_second: hottest.count() as f64 / seconds,
             p99_ms: percentile(&all, 99),
             slow_flags: cluster.slow_flags.len(),
             last_slow_flag_ms: cluster.slow_flags.last().map(|&at| millis(at - START)),
             slow_struck: struck.len(),
             slow_others: others.len(),
+            gatherers: cluster.map.hot_keys().iter().map(|hot| hot.gatherers).collect(),
+            forwarded: total(Event::Forwarded) as u64,
+            taken_back: total(Event::TakenBack) as u64,
             totals: waits(measured_calls, settings.late),
             timeline: settings
                 .timeline
@@ -175,6 +191,7 @@ impl fmt::Display for Report {
         }
         self.totals.iter().try_for_each(|waits| writeln!(f, "{:>8}  {waits}", "total"))?;
         writeln!(f, "\np99 of all calls: {:.2} ms", self.p99_ms)?;
+        writeln!(f, "the hottest account: {:.0} transfers a second", self.hottest_per_second)?;
         writeln!(f, "for each call: {}", self.per_call)?;
         writeln!(
             f,
@@ -187,6 +204,13 @@ impl fmt::Display for Report {
             let Self { slow_flags, slow_struck, slow_others, .. } = self;
             write!(f, "flagged as slow: {slow_flags} times up to {last:.0} ms; ")?;
             writeln!(f, "at the end {slow_struck} struck nodes and {slow_others} others")?;
+        }
+        if self.forwarded > 0 {
+            let Self { gatherers, forwarded, taken_back, .. } = self;
+            writeln!(
+                f,
+                "gatherers: {gatherers:?}, with {forwarded} calls, of which {taken_back} were taken back"
+            )?;
         }
         writeln!(f, "fast path: {:.1}%", self.fast_path_percent)?;
         match &self.audit_failure {

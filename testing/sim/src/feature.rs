@@ -43,6 +43,8 @@ pub enum Feature {
     Upgrade,
     /// The machines stand in three regions.
     Regions,
+    /// Any key that gets quiet adds across ranges is soon hot, and has gatherers.
+    Gatherers,
 }
 
 impl Feature {
@@ -53,6 +55,7 @@ impl Feature {
     /// So many seeds in a hundred have it.
     pub fn percent(self) -> u32 {
         match self {
+            Self::Gatherers => 50,
             Self::Archive | Self::UnverifiedWrites => 33,
             Self::CleanStops => 29,
             Self::Lanes | Self::LastingAnchors => 25,
@@ -75,6 +78,7 @@ impl Feature {
                 (plan.tallies, plan.jobs, plan.clients) = (true, plan.jobs.max(50) * 2, plan.clients.max(12));
             }
             Self::Stars => plan.favour_stars(),
+            Self::Gatherers => plan.favour_gatherers(),
             Self::CleanStops => plan.stops_cleanly = true,
             Self::Renumbering => plan.renumbers = true,
             Self::UnverifiedWrites => plan.verifies_all_writes = false,

@@ -18,6 +18,7 @@ fn has(plan: &Plan, feature: Feature) -> bool {
         Feature::Checks => plan.compares,
         Feature::RemovalSecrets => plan.adds_removal_secrets,
         Feature::Upgrade => plan.versions != Versions::Newest,
+        Feature::Gatherers => plan.limits.gathering_nodes == 1,
         Feature::Regions => plan.has_regions,
     }
 }

@@ -68,4 +68,6 @@ features! {
     has_learners_aside since V10;
     /// The tail of a copy says whose writes it has, so that the end need not repeat them.
     has_effects_in_tails since V10;
+    /// The map lists hot keys, whose transfers across ranges are forwarded to gatherers.
+    has_gatherers since V10;
 }

@@ -40,6 +40,12 @@ pub struct Limits {
     pub busy_adds: usize,
     /// Spokes that a star has at least. Fewer are not worth its extra round trip.
     pub spokes: usize,
+    /// Members from which on a hot key gets gatherers. Fewer fill their stars by themselves.
+    pub gathering_nodes: usize,
+    /// Adds a second to one key, by attempts across ranges, from which on it is hot. It gets a gatherer for each so many.
+    pub hot_adds: u32,
+    /// Packets must then also wait at one of its replicas for this share of a round, or of the least lag if that is longer.
+    pub hot_wait_percent: u32,
     /// Ranges of one attempt that its coordinator deals with through delegates. More deal with each other.
     pub delegated_ranges: usize,
     /// Attempts in a cell's queue up to which a write to it may be seconded by a forecast. Each has to be looked at.
@@ -114,6 +120,9 @@ impl Default for Limits {
             riders: RIDERS_MAX,
             busy_adds: 16,
             spokes: 4,
+            gathering_nodes: 48,
+            hot_adds: 300,
+            hot_wait_percent: 25,
             delegated_ranges: 32,
             forecast_queue: 16,
             paced_nodes: 64,

@@ -38,6 +38,10 @@ pub enum Event {
     RiderRetried,
     /// A bundle whose riders share only the range of a busy key.
     Star,
+    /// A request has gone to a gatherer of its hot key.
+    Forwarded,
+    /// The node that took it has then coordinated it after all.
+    TakenBack,
     ScanWidened,
     /// A coordinator has dropped scanned rows that its answer has no room for.
     PageTrimmed,

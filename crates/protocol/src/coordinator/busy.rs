@@ -82,6 +82,9 @@ impl BusyKeys {
         if let Some((counted, range)) = self.find(&key).zip(range) {
             let least = context.timing.star_spacing(context.quorum_lag(range) * 2);
             let least = least.max(context.timing.sparing_star_spacing(context.worst_lag(range)));
+            // A gatherer's first calls would otherwise leave one by one, and no star would ever set the spacing.
+            let least =
+                if context.map.gatherers_of(&key) > 0 { least.max(context.timing.round) } else { least };
             counted.next_at = context.now() + counted.spacing.max(least);
             counted.spacing = counted.spacing * 3 / 4;
         }

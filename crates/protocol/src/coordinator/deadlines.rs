@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessera_map::{Electorate, Map, Nodes, union};
 use tessera_model::{Failure, GenerationId, Instant, NodeId, Scan, Timestamp};
 
-use super::Coordinator;
+use super::{Coordinator, Forwarding};
 use crate::context::{Context, Timer};
 use crate::format::body::Action;
 use crate::{Body, CallId};
@@ -117,7 +117,11 @@ impl Coordinator {
         let Some(call) = self.calls.get_mut(id) else { return };
         match finding {
             Finding::Refused(failure) => return self.finish(context, id, Err(failure)),
-            Finding::Passed => context.clock.observe(before),
+            // G1: only this node is now sure to stamp it too late.
+            Finding::Passed => {
+                context.clock.observe(before);
+                call.forwarding = Forwarding::Never;
+            }
             _ => {}
         }
         call.deadline_check = DeadlineCheck::Over;

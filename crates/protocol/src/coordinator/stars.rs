@@ -12,6 +12,7 @@ use tessera_model::{GenerationId, Key, Reply, Version};
 use super::answer::Found;
 use super::bundles::{Batch, Planned};
 use super::busy::keys_with;
+use super::forwarding::hottest_key;
 use super::shares::Shares;
 use super::{Attempt, Coordinator, new_attempt};
 use crate::context::Context;
@@ -58,7 +59,15 @@ impl Coordinator {
         let suits = |id: CallId, key| {
             calls[id].attempts < ATTEMPTS_MAX && added_keys(&calls[id].request).any(|other| other == key)
         };
-        let keys = added_keys(&calls[batch.calls[0]].request);
+        let first = &calls[batch.calls[0]];
+        let hot = first.is_for_an_origin().then(|| hottest_key(&first.request, &context.map)).flatten();
+        let hot = hot.map(|place| context.map.hot_keys()[place].key.clone());
+        if let Some(key) = hot.as_deref().filter(|&key| batch.calls.iter().all(|&id| suits(id, key))) {
+            hubs.count(context, key, context.timing.busy_key_period() * 4);
+            hubs.hold(context, key, &batch.calls);
+            return true;
+        }
+        let keys = added_keys(&first.request);
         let busy =
             keys.filter_map(|key| Some((hubs.count(context, key, context.timing.busy_key_period())?, key)));
         let busiest = busy.filter(|&(_, key)| batch.calls.iter().all(|&id| suits(id, key))).max();
@@ -102,7 +111,7 @@ impl Coordinator {
         StarPlan { key, hub, spokes }: StarPlan,
     ) {
         let ids = Vec::from_iter(spokes.iter().flat_map(|(_, batch)| &batch.calls).copied());
-        if spokes.len() >= least_spokes(context, hub) && !self.bundles.is_resting(ids.len()) {
+        if spokes.len() >= least_spokes(context, hub, &key) && !self.bundles.is_resting(ids.len()) {
             let route = Route::of_star(hub, spokes.iter().map(|(spoke, batch)| (*spoke, batch.calls.len())));
             let requests: Vec<&Body> = ids.iter().map(|&id| &self.calls[id].request).collect();
             let shares = Shares::star(&requests, route, new_attempt(context), context);
@@ -196,14 +205,18 @@ impl Attempt {
 }
 
 /// The keys that the request adds to quietly.
-fn added_keys(request: &Body) -> impl Iterator<Item = &[u8]> {
+pub(super) fn added_keys(request: &Body) -> impl Iterator<Item = &[u8]> {
     keys_with(request, |action| matches!(action, Action::QuietAdd(_)))
 }
 
 /// The attempts of a hub that lags seldom take the fast path, so even the smallest star then costs no round trip more.
-fn least_spokes(context: &Context, hub: GenerationId) -> usize {
+fn least_spokes(context: &Context, hub: GenerationId, key: &[u8]) -> usize {
     let lags = context.map.electorate(hub).is_some_and(|hub| !context.worst_lag(hub).is_zero());
-    if lags { context.limits.spokes.min(2) } else { context.limits.spokes }
+    if lags || context.map.gatherers_of(key) > 0 {
+        context.limits.spokes.min(2)
+    } else {
+        context.limits.spokes
+    }
 }
 
 /// A star is decided only once every spoke has voted, so one that may be slow is left out.

@@ -3,7 +3,7 @@
 use tessera_map::Electorate;
 use tessera_model::Failure;
 
-use super::Coordinator;
+use super::{Coordinator, Forwarding};
 use crate::CallId;
 use crate::context::Context;
 use crate::context::report::Event;
@@ -16,6 +16,9 @@ impl Coordinator {
         let Some(call) = self.calls.get_mut(id).filter(|call| call.due <= now) else { return };
         if call.is_parked {
             return self.watch_parked(context, id);
+        }
+        if let Forwarding::Done(..) = call.forwarding {
+            return self.watch_gatherer(context, replicas, id);
         }
         let Some(attempt) = &mut call.attempt else { return self.begin(context, replicas, id) };
         let (age, disturbed) = (now - attempt.started_at, context.is_disturbed_since(attempt.started_at));

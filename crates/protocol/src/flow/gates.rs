@@ -14,14 +14,14 @@ use std::time::Duration;
 
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use tessera_model::{Failure, Instant, Key, RangeId, Ticket};
+use tessera_model::{Failure, Instant, Key, RangeId};
 
 use self::place::{Index, Place, PlaceView, places};
 use super::line::{Line, SWEEP_PERIOD, Waiting};
 use super::window::{Margin, Window};
 use crate::Body;
 use crate::context::report::{Event, Limit};
-use crate::context::{Context, Timer};
+use crate::context::{Asker, Context, Timer};
 
 /// A gate stands still once this share of the limit on requests has stalled there since its last answer.
 const STALLS_DIVISOR: usize = 32;
@@ -69,7 +69,7 @@ struct Gate {
 }
 
 struct Waiter {
-    ticket: Ticket,
+    asker: Asker,
     request: Body,
     /// It has had its turn at these, and keeps that. Otherwise it might never find room at all its gates at once.
     passed: GateIds,
@@ -99,7 +99,7 @@ impl Gates {
     pub fn hold(
         &mut self,
         context: &mut Context,
-        ticket: Ticket,
+        asker: Asker,
         request: &Body,
         timeout: Option<Duration>,
     ) -> bool {
@@ -109,7 +109,7 @@ impl Gates {
         // It meets the worst of many lines, so it takes turns with the crowd there, as if it had named a timeout.
         let takes_turns = self.all[gate].is_for_range() && is_wide(context, request);
         let timeout = timeout.or(takes_turns.then(|| context.timing.wide_line_patience()));
-        let requests = Waiter { ticket, request: request.clone(), passed: GateIds::new() };
+        let requests = Waiter { asker, request: request.clone(), passed: GateIds::new() };
         self.line_up(
             gate,
             Waiting { requests, count: 1, bytes: request.weight(), arrived: context.now(), timeout },
@@ -119,7 +119,7 @@ impl Gates {
     }
 
     /// A request whose turn has come. It must begin before the next is asked for.
-    pub fn release(&mut self, context: &mut Context) -> Option<(Ticket, Body, Option<Duration>)> {
+    pub fn release(&mut self, context: &mut Context) -> Option<(Asker, Body, Option<Duration>)> {
         let (now, mut late, mut unvisited) = (context.now(), Vec::new(), self.lined.len());
         let released = loop {
             let Some(id) = self.lined.pop_front_if(|_| unvisited > 0) else { break None };
@@ -134,7 +134,7 @@ impl Gates {
             next.requests.passed.push(id);
             match self.first_shut(context, &next.requests.request, next.timeout, &next.requests.passed) {
                 Some(other) => self.line_up(other, next),
-                None => break Some((next.requests.ticket, next.requests.request, next.timeout)),
+                None => break Some((next.requests.asker, next.requests.request, next.timeout)),
             }
             unvisited = self.lined.len();
         };
@@ -426,6 +426,6 @@ fn stalls_max(context: &Context) -> usize {
 fn refuse(context: &mut Context, all: Vec<Waiting<Waiter>>, failure: &Failure) {
     for waiting in all {
         context.count(Event::NotAdmitted);
-        context.output.replies.push((waiting.requests.ticket, Err(failure.clone())));
+        context.answer(waiting.requests.asker, Err(failure.clone()));
     }
 }

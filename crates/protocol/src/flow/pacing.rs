@@ -11,13 +11,18 @@ use crate::context::Context;
 /// A pause grows with the cluster up to so many lags. Beyond that, the peer would take the sender for quiet.
 const LAGS_MAX: f32 = 4.0;
 
-/// `None` if the peer's packet may leave now. The few nodes that share a range with it never wait, since it needs their
-/// word to finish what it has.
+/// `None` if the peer's packet may leave now. The few nodes that share a range with it need not wait as long, since it
+/// needs their word to finish what it has. They wait only once it is flagged as slow, when their packets are most of its work.
 pub(crate) fn put_off_until(context: &Context, peer: NodeId) -> Option<Instant> {
     let (map, now) = (&context.map, context.now());
     let nodes = Some(map.member_count()).filter(|&nodes| nodes >= context.limits.paced_nodes)?;
     let factor = LAGS_MAX.min(nodes as f32 / context.limits.paced_nodes as f32);
-    let until = context.node.links.liveness(peer)?.next_packet_at(now, &context.timing, factor);
+    let liveness = context.node.links.liveness(peer)?;
+    let until = liveness.next_packet_at(now, &context.timing, factor);
     let shares_a_range = || map.held_by(context.me).any(|range| range.holders().contains(&peer));
-    (now < until && !shares_a_range()).then_some(until)
+    if now < until && !shares_a_range() {
+        return Some(until);
+    }
+    let until = liveness.written_at() + context.lag_of(peer) / 3;
+    (now < until && map.is_slow(peer)).then_some(until)
 }

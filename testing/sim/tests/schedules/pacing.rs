@@ -61,3 +61,16 @@ fn a_silent_node_gets_few_packets_until_it_writes_again() {
     cluster.lift(after);
     cluster.finish();
 }
+
+/// `slow-node-gets-every-packet`.
+#[test]
+fn a_node_that_is_flagged_as_slow_gets_fewer_packets_from_its_fellows_too() {
+    let mut cluster = large_cluster();
+    cluster.report_wait(SLOW, ms(200));
+    for _ in 0..2 {
+        packets_to_the_slow_node(&mut cluster, FELLOW);
+    }
+    let packets = packets_to_the_slow_node(&mut cluster, FELLOW);
+    assert!((10..=20).contains(&packets), "{packets} packets");
+    cluster.finish();
+}

@@ -157,6 +157,10 @@ impl Liveness {
         })
     }
 
+    pub fn written_at(&self) -> Instant {
+        self.written_at
+    }
+
     pub fn heard_at(&self) -> Instant {
         self.heard_at
     }

@@ -40,6 +40,16 @@ impl Timing {
         (lag.saturating_sub(self.least_lag()) * 16).min(self.round * 3)
     }
 
+    /// The most time that a gatherer is given for a call.
+    pub(crate) fn forwarded_timeout(&self) -> Duration {
+        self.straggler * 2
+    }
+
+    /// After this, the request or its answer is taken to be lost, though the gatherer answers probes.
+    pub(crate) fn gatherer_patience(&self) -> Duration {
+        self.forwarded_timeout() + self.overdue_age()
+    }
+
     /// The longest time between the bundles of a key whose exact adds wait for each other.
     pub(crate) fn chain_spacing_max(&self) -> Duration {
         self.quiet * 4

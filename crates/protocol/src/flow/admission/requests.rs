@@ -135,6 +135,10 @@ impl Admission {
         fits
     }
 
+    pub fn window_size(&self) -> usize {
+        self.window.size()
+    }
+
     pub fn room(&self) -> usize {
         self.window.room()
     }

@@ -60,6 +60,10 @@ impl PlaceView<'_> {
     pub fn margin(self, context: &Context, took: Took) -> Option<Margin> {
         let target = match self {
             Self::Range(_) if self.lags(context) => context.timing.target_time_at_range().max(took.allowed),
+            // Its coordinators may hear nothing of its range but through gatherers.
+            Self::Tally(key) if context.map.gatherers_of(key) > 0 => {
+                context.timing.target_time_at_range().max(took.allowed)
+            }
             Self::Exact(_) => context.timing.target_time_at_key(took.to_decide),
             Self::Range(_) | Self::Read(_) | Self::Tally(_) => return None,
         };

@@ -32,6 +32,14 @@ pub(crate) struct Update<'a> {
     pub passer: Option<Version>,
 }
 
+/// What all the riders together do to one cell.
+#[derive(Clone, Copy)]
+pub(crate) struct Total {
+    pub last_rider: u8,
+    /// If they are tallies.
+    pub delta: Option<i64>,
+}
+
 /// In the order of the riders, and of each one's first use of its cells.
 #[derive(Clone, Default)]
 pub(crate) struct Updates(Vec<u8>);
@@ -132,6 +140,17 @@ impl Updates {
     #[inline]
     pub fn iter<'a>(&'a self, body: &'a Body) -> Unread<'a> {
         Unread { rest: Reader(&self.0), body, rider: 0 }
+    }
+
+    /// For each of the body's cells, if it has any update. The deltas of a bundle's tallies do not overflow together.
+    pub fn totals(&self, body: &Body, cells: usize) -> Vec<Option<Total>> {
+        let mut totals = vec![None::<Total>; cells];
+        for Update { rider, cell, delta, .. } in self.iter(body) {
+            let total = &mut totals[usize::from(cell)];
+            let earlier = total.and_then(|total| total.delta).unwrap_or(0);
+            *total = Some(Total { last_rider: rider as u8, delta: delta.map(|delta| earlier + delta) });
+        }
+        totals
     }
 
     /// Adds those that the other got between two of its [weights](Self::weight).

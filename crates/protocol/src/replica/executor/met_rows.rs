@@ -5,9 +5,10 @@ use tessera_model::Cell;
 use super::{Execution, Executor};
 use crate::context::Context;
 use crate::context::journal::Fact;
-use crate::format::attempt::{Share, ShortEffect};
+use crate::format::attempt::Share;
 use crate::format::disk::{Write, Writes};
 use crate::format::seal::MetRows;
+use crate::format::updates::Total;
 
 /// A larger value would cost a guard too much.
 const WRITTEN_BACK_BYTES_MAX: usize = 128;
@@ -19,17 +20,15 @@ impl Executor {
         context: &mut Context,
         share: &Share,
         execution: &Execution,
-        effect: &ShortEffect,
+        totals: &[Option<Total>],
     ) {
         if share.read_only || !execution.is_queued() || !context.map.version().has_seals() {
             return;
         }
-        let mut is_unchanged = Vec::from_iter(execution.footprint.touches.iter().map(|it| it.reads));
-        for update in effect.updates.iter(&share.body) {
-            is_unchanged[usize::from(update.cell)] = false;
-        }
         let mut rows = Writes::default();
-        for (touch, _) in execution.footprint.touches.iter().zip(is_unchanged).filter(|(_, it)| *it) {
+        for (touch, _) in
+            execution.footprint.touches.iter().zip(totals).filter(|(it, total)| it.reads && total.is_none())
+        {
             let slot = &context.slots[touch.slot];
             if let (Cell::Value(_), Some(row)) = (&slot.cell, slot.row())
                 && row.is_none_or(|row| row.value.len() <= WRITTEN_BACK_BYTES_MAX)

@@ -10,6 +10,7 @@
 //! `queue` has the attempts that wait for a cell, and `calm` says which tallies may pass each other there.
 
 mod calm;
+mod heads;
 mod index;
 mod loading;
 mod outlook;
@@ -28,9 +29,10 @@ use smallvec::SmallVec;
 use tessera_model::warm::warm;
 use tessera_model::{Cell, CellView, Key, OVERHEAD_BYTES, Position, RangeId, Row, Spans, Timestamp, Version};
 
+pub(crate) use self::heads::{Head, Heads};
 pub(crate) use self::loading::Need;
 use self::loading::{Content, Loaded};
-pub(crate) use self::outlook::Outlook;
+pub(crate) use self::outlook::{Outlook, QueuedScan};
 pub(crate) use self::queue::{Queue, Waiter};
 pub(crate) use self::runnable::Runnable;
 pub(crate) use self::served::Served;
@@ -64,8 +66,8 @@ pub(crate) struct SlotId(u32);
 pub(crate) struct Table {
     lane: u8,
     slots: Vec<Slot>,
-    /// For each slot, whether its queue has several waiters. Few have, and a pass that looks for those then reads no other.
-    crowded: Vec<bool>,
+    /// For each slot. Few have several waiters, and most have none, so a pass that looks for waiters reads few slots.
+    waiters: Vec<Waiters>,
     tenancy: Tenancy,
     free: Vec<SlotId>,
     index: index::Index,
@@ -78,6 +80,13 @@ pub(crate) struct Table {
     loaded: Loaded,
     /// Only the index depends on it.
     hasher: KeyHasher,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Waiters {
+    None,
+    One,
+    Several,
 }
 
 struct Holding {
@@ -168,12 +177,25 @@ impl Slot {
         }
     }
 
+    /// A waiter has come or left.
+    #[inline(always)]
+    fn after_a_change(&mut self, freed: &mut Runnable) -> Waiters {
+        match self.queue.len() {
+            0 => Waiters::None,
+            1 => Waiters::One,
+            _ => {
+                self.settle(freed);
+                Waiters::Several
+            }
+        }
+    }
+
     /// Q2: whether the waiters up to and with this place need not wait for each other.
     pub fn is_calm(&self, place: Version) -> bool {
         self.integer().is_some_and(|value| self.queue.is_calm(value, place))
     }
 
-    pub fn is_in(&self, spans: &Spans) -> bool {
+    fn is_in(&self, spans: &Spans) -> bool {
         match &self.cell {
             Cell::Value(key) => spans.contains(key),
             Cell::Outcome(id) => spans.has_listing() && spans.contains(&id.listed()),
@@ -208,8 +230,10 @@ impl Table {
 
     /// Those that have a queue.
     fn within<'a>(&'a self, owner: Tenant, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
-        let slots = (!spans.is_empty()).then(|| self.tenancy.of(owner)).into_iter().flatten();
-        slots.map(|id| &self[id]).filter(|slot| !slot.queue.is_empty() && slot.is_in(spans))
+        let slots =
+            (!spans.is_empty()).then(|| self.tenancy.near(owner, Heads::of(spans))).into_iter().flatten();
+        let queued = slots.filter(|id| self.waiters[id.index()] != Waiters::None);
+        queued.map(|id| &self[id]).filter(|slot| slot.is_in(spans))
     }
 
     /// The store's rows were replaced.
@@ -307,7 +331,7 @@ impl Table {
             let id = self.free.pop().unwrap_or_else(|| self.grow());
             let slot = &mut self.slots[id.index()];
             (slot.cell, slot.hash, slot.owner) = (keep(cell), hash, owner);
-            self.tenancy.set(id, owner);
+            self.tenancy.set(id, owner, Head::of(cell));
             self.index.fill(vacancy, hash, id);
             id
         });
@@ -325,7 +349,7 @@ impl Table {
     #[cold]
     fn grow(&mut self) -> SlotId {
         self.slots.push(Slot::free());
-        self.crowded.push(false);
+        self.waiters.push(Waiters::None);
         self.tenancy.grow();
         SlotId::new(self.lane, self.slots.len() as u32 - 1)
     }
@@ -362,8 +386,8 @@ impl Table {
             let room = 4 * self.tenancy.len().max(SLOTS_FEW);
             self.slots.truncate(self.tenancy.len());
             self.slots.shrink_to(room);
-            self.crowded.truncate(self.tenancy.len());
-            self.crowded.shrink_to(room);
+            self.waiters.truncate(self.tenancy.len());
+            self.waiters.shrink_to(room);
             self.unstored.shrink_to(room);
             self.index.shrink_to(room);
         }
@@ -377,10 +401,7 @@ impl Table {
     pub fn join_queue(&mut self, id: SlotId, waiter: Waiter, freed: &mut Runnable) {
         let slot = &mut self.slots[id.index()];
         slot.queue.insert(waiter);
-        if slot.queue.len() > 1 {
-            self.crowded[id.index()] = true;
-            slot.settle(freed);
-        }
+        self.waiters[id.index()] = slot.after_a_change(freed);
     }
 
     /// Adds those whom the attempt has held up to `freed`.
@@ -389,10 +410,7 @@ impl Table {
             self.warm_ahead(&footprint.touches, cell);
             let slot = &mut self.slots[touch.slot.index()];
             slot.queue.remove(place, freed);
-            if !slot.queue.is_empty() {
-                self.crowded[touch.slot.index()] = slot.queue.len() > 1;
-                slot.settle(freed);
-            }
+            self.waiters[touch.slot.index()] = slot.after_a_change(freed);
         }
     }
 
@@ -402,9 +420,15 @@ impl Table {
         footprint.touches.iter().map(tally).collect()
     }
 
+    /// Whether the attempt writes a cell that the scan covers.
+    pub fn writes_in(&self, footprint: &Footprint, scan: &QueuedScan) -> bool {
+        let is_covered = |id| scan.covers(self.tenancy.head(id), &self[id]);
+        footprint.touches.iter().any(|touch| touch.writes && is_covered(touch.slot))
+    }
+
     #[inline(always)]
     pub fn is_crowded(&self, id: SlotId) -> bool {
-        self.crowded[id.index()]
+        self.waiters[id.index()] == Waiters::Several
     }
 
     /// Call it at each cell in turn, in the first pass over a share that has waited. Its slots have gone cold since.
@@ -472,7 +496,9 @@ impl Table {
     /// their writers wait for it. `None` if they take more than the room, and the store had better catch up.
     fn unstored(&self, owner: Tenant, spans: &Spans, mut room: usize) -> Option<Vec<(Key, Option<Row>)>> {
         let written = self.unstored.iter().rev().take_while(|(position, _)| *position > self.stored);
-        let ours = written.filter(|(_, id)| self.tenancy.owner(*id) == owner);
+        let heads = Heads::of(spans);
+        let ours = written
+            .filter(|(_, id)| heads.include(self.tenancy.head(*id)) && self.tenancy.owner(*id) == owner);
         let copy = |slot: &Slot| {
             room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
             slot.entry()

@@ -2,15 +2,34 @@
 
 use tessera_model::{Spans, Timestamp, Version};
 
-use super::{Footprint, Owner, Slot, Slots, Touch, Waiter};
+use super::{Footprint, Head, Heads, Owner, Slot, Slots, Touch, Waiter};
 use crate::format::attempt::ShareId;
+
+/// An attempt whose scans have yet to be read, and are still wanted.
+pub(crate) struct QueuedScan {
+    pub waiter: Waiter,
+    spans: Spans,
+    heads: Heads,
+}
+
+impl QueuedScan {
+    pub fn new(waiter: Waiter, spans: Spans) -> Self {
+        Self { waiter, heads: Heads::of(&spans), spans }
+    }
+
+    /// The head is the slot's.
+    #[inline(always)]
+    pub(super) fn covers(&self, head: Head, slot: &Slot) -> bool {
+        self.heads.include(head) && slot.is_in(&self.spans)
+    }
+}
 
 /// A look at whatever one attempt may have to wait for.
 #[derive(Clone, Copy)]
 pub(crate) struct Outlook<'a> {
     slots: &'a Slots,
     owner: Owner,
-    scans: &'a [(Waiter, Spans)],
+    scans: &'a [QueuedScan],
     footprint: &'a Footprint,
     /// The attempt stands in the queues of its cells.
     is_queued: bool,
@@ -20,7 +39,7 @@ impl<'a> Outlook<'a> {
     pub fn new(
         slots: &'a Slots,
         owner: Owner,
-        scans: &'a [(Waiter, Spans)],
+        scans: &'a [QueuedScan],
         footprint: &'a Footprint,
         is_queued: bool,
     ) -> Self {
@@ -58,8 +77,13 @@ impl<'a> Outlook<'a> {
     }
 
     pub fn scans_ahead(self, slot: &Slot, place: Version) -> impl Iterator<Item = ShareId> {
-        let scans = self.scans.iter().filter(move |(waiter, _)| waiter.place < place);
-        scans.filter(|(_, span)| slot.is_in(span)).map(|(waiter, _)| waiter.id())
+        self.scans_of(slot).filter(move |waiter| waiter.place < place).map(Waiter::id)
+    }
+
+    /// Those that cover the cell.
+    pub fn scans_of(self, slot: &Slot) -> impl Iterator<Item = &'a Waiter> {
+        let head = if self.scans.is_empty() { Head::default() } else { Head::of(slot.cell.view()) };
+        self.scans.iter().filter(move |scan| scan.covers(head, slot)).map(|scan| &scan.waiter)
     }
 }
 

@@ -46,10 +46,6 @@ impl Queue {
         self.waiters.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiters.is_empty()
-    }
-
     pub fn writers(&self) -> usize {
         self.writers
     }

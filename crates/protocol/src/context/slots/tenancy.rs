@@ -3,7 +3,7 @@
 use slotmap::Key as _;
 use tessera_model::warm::warm;
 
-use super::{SlotId, Tenant};
+use super::{Head, Heads, SlotId, Tenant};
 
 const BLOCK_SLOTS: usize = 64;
 
@@ -12,6 +12,8 @@ pub(super) struct Tenancy {
     lane: u8,
     /// Null for a free slot.
     owners: Vec<Tenant>,
+    /// Of their cells. That of a free slot means nothing.
+    heads: Vec<Head>,
     /// For each block of slots, a bit of every owner that has had one of them since the last refresh. So a range
     /// that is stuck with a million slots costs the scans of others little.
     blocks: Vec<u64>,
@@ -31,29 +33,40 @@ impl Tenancy {
     }
 
     #[inline]
+    pub fn head(&self, id: SlotId) -> Head {
+        self.heads[id.index()]
+    }
+
+    #[inline]
     pub fn warm(&self, id: SlotId) {
         warm(&self.owners[id.index()]);
     }
 
     pub fn of(&self, owner: Tenant) -> impl Iterator<Item = SlotId> {
-        let blocks = self.blocks.iter().zip(self.owners.chunks(BLOCK_SLOTS)).enumerate();
-        blocks.filter(move |(_, (bits, _))| *bits & bit(owner) != 0).flat_map(move |(block, (_, owners))| {
-            let numbered = ((block * BLOCK_SLOTS) as u32..).zip(owners);
+        self.near(owner, Heads::ALL)
+    }
+
+    /// Those of its slots that have one of these heads.
+    pub fn near(&self, owner: Tenant, wanted: Heads) -> impl Iterator<Item = SlotId> {
+        let blocks = self.blocks.iter().zip(self.heads.chunks(BLOCK_SLOTS)).enumerate();
+        blocks.filter(move |(_, (bits, _))| *bits & bit(owner) != 0).flat_map(move |(block, (_, heads))| {
+            let numbered = (block * BLOCK_SLOTS..).zip(heads);
             numbered
-                .filter(move |(_, other)| **other == owner)
-                .map(|(index, _)| SlotId::new(self.lane, index))
+                .filter(move |&(index, head)| wanted.include(*head) && self.owners[index] == owner)
+                .map(|(index, _)| SlotId::new(self.lane, index as u32))
         })
     }
 
     /// Adds a free slot.
     pub fn grow(&mut self) {
         self.owners.push(Tenant::null());
+        self.heads.push(Head::default());
         self.blocks.resize(self.owners.len().div_ceil(BLOCK_SLOTS), 0);
     }
 
     #[inline]
-    pub fn set(&mut self, id: SlotId, owner: Tenant) {
-        self.owners[id.index()] = owner;
+    pub fn set(&mut self, id: SlotId, owner: Tenant, head: Head) {
+        (self.owners[id.index()], self.heads[id.index()]) = (owner, head);
         self.blocks[id.index() / BLOCK_SLOTS] |= bit(owner);
     }
 
@@ -75,6 +88,8 @@ impl Tenancy {
         self.owners
             .truncate(self.owners.iter().rposition(|owner| !owner.is_null()).map_or(0, |last| last + 1));
         self.owners.shrink_to(4 * self.owners.len());
+        self.heads.truncate(self.owners.len());
+        self.heads.shrink_to(4 * self.owners.len());
         self.blocks.truncate(self.owners.len().div_ceil(BLOCK_SLOTS));
         (0..self.owners.len() as u32)
             .rev()

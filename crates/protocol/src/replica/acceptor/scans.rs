@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use tessera_map::Map;
 use tessera_model::{Cell, Span, Timestamp};
 
+use crate::context::slots::{Head, Heads};
 use crate::format::attempt::Share;
 use crate::format::trust::timestamp_cache::{is_scanned, scanned_spans};
 
@@ -44,20 +45,18 @@ impl Scans {
     }
 
     /// The highest timestamp of a scan that may cover one of the written cells. Those before `since` may be left out.
-    pub fn conflicting<'a>(
-        &self,
-        written: impl Iterator<Item = &'a Cell> + Clone,
-        since: Timestamp,
-    ) -> Timestamp {
-        let mut conflict = self.everywhere;
-        if self.highest >= since {
-            for (at, span) in self.latest.iter().rev().filter(|(at, _)| *at >= since) {
-                if *at > conflict && written.clone().any(|cell| is_scanned(cell, span)) {
-                    conflict = *at;
-                }
-            }
+    pub fn conflicting<'a>(&self, written: impl Iterator<Item = &'a Cell>, since: Timestamp) -> Timestamp {
+        if self.highest < since {
+            return self.everywhere;
         }
-        conflict
+        let later = self.latest.iter().filter(|(at, _)| *at >= since);
+        let later = Vec::from_iter(later.map(|(at, span)| (*at, Heads::of_span(span), span)));
+        written.fold(self.everywhere, |conflict, cell| {
+            let head = Head::of(cell.view());
+            let covering =
+                later.iter().filter(|(_, heads, span)| heads.include(head) && is_scanned(cell, span));
+            covering.map(|(at, ..)| *at).fold(conflict, Ord::max)
+        })
     }
 
     /// The replica votes above this time anyway.

@@ -2,15 +2,14 @@
 
 use super::{Execution, Executor};
 use crate::context::Context;
-use crate::context::slots::Slot;
 
 impl Executor {
     /// Whether some attempt has to wait for another on one of this attempt's cells.
     pub fn is_contended(&self, context: &Context, execution: &Execution) -> bool {
-        let is_scanned = |slot: &Slot| self.scans.iter().any(|(_, spans)| slot.is_in(spans));
-        self.outlook(context, execution).contested_cells().any(|(slot, touch)| {
+        let outlook = self.outlook(context, execution);
+        outlook.contested_cells().any(|(slot, touch)| {
             slot.queue.last_rival().is_some_and(|last| !slot.is_calm(last))
-                || touch.writes && is_scanned(slot)
+                || touch.writes && outlook.scans_of(slot).next().is_some()
         }) || execution.has_scans()
     }
 

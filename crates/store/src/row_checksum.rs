@@ -48,6 +48,11 @@ pub fn content(stored: &[u8]) -> Option<&[u8]> {
     split(stored).map(|(content, ..)| content)
 }
 
+/// Both checksums, which tell rows apart without another hash.
+pub fn bits(stored: &[u8]) -> u64 {
+    split(stored).map_or(1, |(_, [a, b, c, d], [e, f])| u64::from_le_bytes([a, b, c, d, e, f, 0, 0]))
+}
+
 pub fn holds(key: &[u8], stored: &[u8]) -> bool {
     split(stored).is_some_and(|(content, of_row, _)| KeySum::of(key).with(content) == of_row)
 }

@@ -25,6 +25,8 @@ pub struct Pass<'a> {
     tables: DBRawIterator<'a>,
     /// Those whose rows the tables lack.
     buffers: Buffers,
+    /// Of the rows that have been visited.
+    checksums: u64,
 }
 
 /// For each key that the buffers have: what its writes replace, and the hash of the row that they leave.
@@ -40,7 +42,7 @@ impl<'a> Pass<'a> {
         drop(state);
         let tables = rows.tables.iterator(family, keys.clone(), ReadOptions::default());
         let buffers = rows.buffers().iter().filter(|buffer| !buffer.is_adopted(family)).cloned().collect();
-        Self { rows, family, stretch, keys, tables, buffers }
+        Self { rows, family, stretch, keys, tables, buffers, checksums: 0 }
     }
 
     pub fn undrained(&self) -> Result<Undrained, Error> {
@@ -70,6 +72,7 @@ impl<'a> Pass<'a> {
         mut visit: impl FnMut(&[u8], u64, usize) -> bool,
     ) -> Result<(), Error> {
         let (tables, family, budget) = (&mut self.tables, self.family, &self.rows.tables.budget);
+        let checksums = &mut self.checksums;
         budget.read(work, || tables.seek_to_first());
         let mut step = || {
             let mut step_bytes = 0;
@@ -80,11 +83,23 @@ impl<'a> Pass<'a> {
                 if !visit(key, hash_of(family, key, Some(stored)), key.len() + stored.len()) {
                     return Ok(false);
                 }
+                *checksums ^= row_checksum::bits(stored);
                 tables.next();
             }
             Ok::<_, Error>(true)
         };
         while budget.read(work, &mut step)? {}
         Ok(())
+    }
+
+    /// Finishes what [`check_order`](crate::copy::chunk::check_order) does, after a read that has visited the rows before this key.
+    pub fn check_order(mut self, end: &[u8]) -> Result<(), Error> {
+        self.tables.seek_for_prev(end);
+        while let Some((key, stored)) = self.tables.item() {
+            self.checksums ^= if key == end { 0 } else { row_checksum::bits(stored) };
+            self.tables.prev();
+        }
+        self.tables.status()?;
+        if self.checksums == 0 { Ok(()) } else { Err(Error::WrongRow(self.keys.start)) }
     }
 }

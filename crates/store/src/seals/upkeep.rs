@@ -13,7 +13,6 @@ use super::stretches::{Stretch, Stretches, span_of};
 use super::suffixes::Suffixes;
 use super::sums::{Seal, Sums, time_of};
 use crate::cell::{Bounds, Family};
-use crate::copy::chunk::check_order;
 use crate::damage::Losses;
 use crate::rows::Rows;
 use crate::{Error, Store};
@@ -180,10 +179,10 @@ impl Round<'_> {
         }
         let bytes_max = if stretch.seal.is_some() { u64::MAX } else { SEEDED_BYTES };
         let (pieces, unread) = self.cut(&mut pass, bytes_max)?;
-        let keys = stretch.start.clone()..unread.clone().unwrap_or(pass.keys.end);
+        let keys = stretch.start.clone()..unread.clone().unwrap_or_else(|| pass.keys.end.clone());
         if stretch.seal.is_none() {
             // Or the rows that a changed key hides would be sealed as absent.
-            rows.tables.budget.read(Work::Flush, || check_order(&rows.tables, family, keys.clone()))?;
+            rows.tables.budget.read(Work::Flush, || pass.check_order(&keys.end))?;
         }
         let mut found = Sums::default();
         pieces.iter().for_each(|(_, seal)| found.merge(&seal.sums));

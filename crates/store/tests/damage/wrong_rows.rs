@@ -139,8 +139,7 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_copy() {
 }
 
 /// It has no checksum, but its place gives it away.
-#[test]
-fn a_deletion_that_is_out_of_order_is_not_copied_and_costs_its_block() {
+fn with_a_deletion_out_of_order() -> Disk {
     let mut disk = Disk::new();
     let cells = cells(0..ROWS).filter(|cell| matches!(cell, Cell::Value(_)));
     let first_deleted = cells.zip(0..).map(|(cell, at)| (cell, (at > 0).then(|| Value::new(label(2)))));
@@ -148,6 +147,21 @@ fn a_deletion_that_is_out_of_order_is_not_copied_and_costs_its_block() {
     disk.store().flush().unwrap();
     let table = disk.tables().pop().unwrap();
     change_block(&mut disk, &table, |block| block[6] ^= 128);
+    disk
+}
+
+#[test]
+fn the_rows_that_a_changed_key_hides_are_not_sealed_as_absent() {
+    let mut disk = with_a_deletion_out_of_order();
+    disk.store = None;
+    fs::remove_file(disk.folder.path().join("drained/seals")).unwrap();
+    disk.reopen(&[]);
+    assert!(matches!(disk.store().tend_seals(|| true), Err(Error::WrongRow(_))));
+}
+
+#[test]
+fn a_deletion_that_is_out_of_order_is_not_copied_and_costs_its_block() {
+    let mut disk = with_a_deletion_out_of_order();
     let report = chunk(&disk).unwrap_err();
     mend(&mut disk, &report);
     assert!((1..200).contains(&disk.count_lost()) && disk.lost[0].contains(&span(0..1).start));

@@ -15,11 +15,12 @@ use crate::format::attempt::ShareId;
 use crate::format::stretches::Stretches;
 use crate::replica::checks::Checker;
 
+/// Each key comes with its length, so that a proof of balances is no pass over the ledger rows between them.
 pub(super) enum EndProof {
     /// The end is made first, and leaves once these keys have added up.
-    OfAll(Stretches<()>),
+    OfAll(Stretches<usize>),
     /// The end is made after that.
-    OfFew(Stretches<()>),
+    OfFew(Stretches<usize>),
 }
 
 /// `forgotten` has the unchecked sums that the source has forgotten during the copy.
@@ -28,7 +29,7 @@ pub(super) fn choose(
     ours: Holdings,
     checker: &Checker,
     receiver: NodeId,
-    forgotten: &Stretches<()>,
+    forgotten: &Stretches<usize>,
 ) -> EndProof {
     let latest = checker.unchecked_sums(context, ours.records, |_, _| true);
     let mut sums = latest.clone();
@@ -44,7 +45,7 @@ pub(super) fn choose(
     EndProof::OfFew([all, sums, latest].into_iter().find(Stretches::has_only_keys).unwrap_or_default())
 }
 
-fn uncompared_values(context: &Context, Holdings { floors, records, .. }: Holdings) -> Stretches<()> {
+fn uncompared_values(context: &Context, Holdings { floors, records, .. }: Holdings) -> Stretches<usize> {
     let is_compared = |id: ShareId| {
         floors.reached().covers(id)
             && floors.reports().any(|(node, report)| node != context.me && report.reached.covers(id))
@@ -55,7 +56,7 @@ fn uncompared_values(context: &Context, Holdings { floors, records, .. }: Holdin
         let share = record.as_ref().and_then(|record| record.share()).filter(|share| !share.read_only);
         for (cell, access) in share.iter().flat_map(|share| share.body.cells()) {
             if let (CellView::Value(key), true) = (cell, access.reads) {
-                keys.add(key, ());
+                keys.add(key, key.len());
             }
         }
     }

@@ -197,6 +197,10 @@ func (l *link) broke(code codes.Code, message string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.connection, l.outbox = nil, nil
+	// A node that is short of room closes idle connections. Probes and a new map would push out those of other clients.
+	if len(l.open) == 0 && l.standing() == trusted {
+		return
+	}
 	if l.health.broke(); l.standing() == broken {
 		l.cluster.hint(nil)
 	}

@@ -375,6 +375,12 @@ impl Dispatcher {
         self.now - self.links[link].used > IDLE && !self.calls.values().any(|call| call.is_open_on(link))
     }
 
+    /// It is trusted, and owes nothing.
+    pub fn is_at_rest(&self, link: LinkId) -> bool {
+        self.links[link].health.standing == Standing::Trusted
+            && !self.calls.values().any(|call| call.is_open_on(link))
+    }
+
     pub fn address(&self, link: LinkId) -> &Arc<str> {
         &self.links[link].address
     }

@@ -104,8 +104,11 @@ impl Driver {
             }
             Event::Broken { connected, reason } => {
                 self.wires.remove(&link);
-                self.dispatcher.broken(link, connected, reason);
-                let _ = self.hints.try_send(None);
+                // A node that is short of room closes idle connections. Probes and a new map would push out those of other clients.
+                if !(connected && self.dispatcher.is_at_rest(link)) {
+                    self.dispatcher.broken(link, connected, reason);
+                    let _ = self.hints.try_send(None);
+                }
             }
         }
     }

@@ -213,6 +213,9 @@ class Call:
             self._rejection = Rejected(code.name, message)
         if code is StatusCode.DEADLINE_EXCEEDED:
             return self._pace.hedge
+        if code is StatusCode.UNKNOWN and link.excuses(sent):
+            self._free = not self._open
+            return 0
         keeps_aborting = code is StatusCode.ABORTED and link in self._failures
         if code not in HARMLESS or code is StatusCode.NOT_FOUND or keeps_aborting:
             link.shun()

@@ -44,6 +44,8 @@ FRUITLESS_PROBES_MAX = 4
 PROBE_PAUSE = 0.05
 PROBE_TIMEOUT = 0.5
 RENEWAL_PAUSE = 1.0
+# A node that is short of room closes the connections that have been idle longest.
+IDLE = 0.5
 # A stream does not show that an answer is arriving. So lookups prefer it only after so many answers in a row of at most this size.
 SMALL_LOOKUPS_NEEDED = 16
 SMALL_ANSWER_BYTES = 4 << 10
@@ -86,7 +88,7 @@ class Link:
         self.renewed_at = self._renewal_due = 0.0
         self.trials = Trials()
         self._defeats = 0
-        self._checked_at = 0.0
+        self._checked_at = self._used_at = self._excused_at = 0.0
         self._cluster, self._connection = cluster, Connection(address, certs)
         self._batcher, self._small_lookups = Batcher(), 0
         self._lock = Lock()
@@ -126,6 +128,16 @@ class Link:
         """Whether the node is in the middle of an answer that may be large."""
         return bool(self._connection.arriving)
 
+    def excuses(self, sent: float) -> bool:
+        """Whether a sending may have failed only because the node has closed an idle connection, which gRPC learns by using it.
+
+        Those that are sent after the first such failure are not. Probes and a new map would push out the connections of other clients.
+        """
+        with self._lock:
+            if self._excused_at < self._used_at <= sent - IDLE:
+                self._excused_at = time.monotonic()
+            return self.trusted and sent <= self._excused_at
+
     def shun(self) -> None:
         with self._lock:
             self.trusted, self._prompt_probes = False, 0
@@ -142,7 +154,7 @@ class Link:
             self._renewal_due = time.monotonic() + RENEWAL_PAUSE
 
     def answered(self, now: float) -> None:
-        self.heard_at, self._defeats = now, 0
+        self.heard_at, self._used_at, self._defeats = now, now, 0
 
     def outrun(self, late: float, now: float) -> None:
         """A node that was asked later has answered far sooner."""

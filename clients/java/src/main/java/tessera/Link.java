@@ -138,6 +138,11 @@ final class Link {
   void broke(Failure failure) {
     connection = null;
     outbox.clear();
+    // A node that is short of room closes idle connections. Probes and a new map would push out
+    // those of other clients.
+    if (open.isEmpty() && standing() == Standing.TRUSTED) {
+      return;
+    }
     health.broke();
     if (standing() == Standing.BROKEN) {
       cluster.refresh(null);

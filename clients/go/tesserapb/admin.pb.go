@@ -1210,6 +1210,8 @@ type ReportResponse struct {
 	Waiting           map[string]uint64      `protobuf:"bytes,100,rep,name=waiting,proto3" json:"waiting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	HotKeys           []*HotKey              `protobuf:"bytes,101,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	UnlistedAddresses []string               `protobuf:"bytes,120,rep,name=unlisted_addresses,json=unlistedAddresses,proto3" json:"unlisted_addresses,omitempty"`
+	CpuFull           bool                   `protobuf:"varint,102,opt,name=cpu_full,json=cpuFull,proto3" json:"cpu_full,omitempty"`
+	HeldBack          []string               `protobuf:"bytes,103,rep,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1457,6 +1459,20 @@ func (x *ReportResponse) GetHotKeys() []*HotKey {
 func (x *ReportResponse) GetUnlistedAddresses() []string {
 	if x != nil {
 		return x.UnlistedAddresses
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetCpuFull() bool {
+	if x != nil {
+		return x.CpuFull
+	}
+	return false
+}
+
+func (x *ReportResponse) GetHeldBack() []string {
+	if x != nil {
+		return x.HeldBack
 	}
 	return nil
 }
@@ -6634,8 +6650,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x03map\x18\x02 \x01(\fR\x03map\";\n" +
 	"\rReportRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\bR\x05probe\"\xd3\n" +
-	"\n" +
+	"\x05probe\x18\x02 \x01(\bR\x05probe\"\x8b\v\n" +
 	"\x0eReportResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
@@ -6669,7 +6684,9 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18Z \x01(\v2\x19.tessera.v1.ArchiveReportR\aarchive\x12A\n" +
 	"\awaiting\x18d \x03(\v2'.tessera.v1.ReportResponse.WaitingEntryR\awaiting\x12-\n" +
 	"\bhot_keys\x18e \x03(\v2\x12.tessera.v1.HotKeyR\ahotKeys\x12-\n" +
-	"\x12unlisted_addresses\x18x \x03(\tR\x11unlistedAddresses\x1a;\n" +
+	"\x12unlisted_addresses\x18x \x03(\tR\x11unlistedAddresses\x12\x19\n" +
+	"\bcpu_full\x18f \x01(\bR\acpuFull\x12\x1b\n" +
+	"\theld_back\x18g \x03(\tR\bheldBack\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +

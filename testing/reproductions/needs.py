@@ -40,6 +40,7 @@ CORES = {
         "backups/removals-erase-*",
         "backups/verify-calls-*",
         "clients/*narrow-link*",
+        "clients/more-clients-*",
         "clients/*rust*",
         "clients/read-then-write-runs-*",
         "guards/a-start-during-*",

@@ -9,7 +9,8 @@ What happened: each payment cost about five, and latency climbed to seconds, eve
 Cause: a client took the end of an idle connection for a failure of its node. It asked for the map, and probed the node.
 Each of those dials evicted another client's connection.
 
-CLIENT is go, rust, java or python. CONTROL=1 leaves the nodes their usual memory for callers.
+CLIENT is go, rust, java or python. One process cannot carry so many of Java's clients, or of Rust's without optimization.
+So those have a quarter of the workers, and the nodes' open files leave a quarter of the room. CONTROL=1 leaves all the usual room.
 """
 
 import os
@@ -23,6 +24,7 @@ from urllib.request import urlopen
 from scene import CONTROL, FOLDER, Cluster, end, eventually, go_program, rust_program, spawn
 
 CLIENT = os.environ.get("CLIENT", "go")
+PARTS = 4 if CLIENT in ("rust", "java") else 1
 GO = """package main
 
 import (
@@ -60,8 +62,8 @@ use tokio::time::sleep;
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let random = |below: u64| RandomState::new().hash_one(0) % below;
-    for _ in 0..1000 {
-        sleep(Duration::from_millis(3)).await;
+    for _ in 0..250 {
+        sleep(Duration::from_millis(12)).await;
         tokio::spawn(async move {
             let addresses = std::env::args().nth(1).unwrap();
             let client = Client::connect([addresses]).await.unwrap();
@@ -79,7 +81,7 @@ async fn main() {
 JAVA = """class Workers {
   public static void main(String[] words) throws Exception {
     var random = new java.util.Random();
-    for (int worker = 0; worker < 1000; worker++) {
+    for (int worker = 0; worker < 250; worker++) {
       var client = tessera.Client.connect(words[0]);
       new Thread(() -> {
         while (true) {
@@ -119,20 +121,33 @@ def workers():
         return [rust_program("workers", RUST)]
     if CLIENT == "java":
         (FOLDER / "Workers.java").write_text(JAVA)
-        return ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dio.grpc.netty.shaded.io.netty.allocator.type=unpooled", FOLDER / "Workers.java"]
+        return ["java", FOLDER / "Workers.java"]
     return [sys.executable, "-c", PYTHON]
 
 
 def counts():
-    pages = "".join(urlopen(f"http://127.0.0.1:{cluster.port(n) + 2}/metrics").read().decode() for n in cluster.numbers)
+    pages = "".join(
+        urlopen(f"http://127.0.0.1:{cluster.port(n) + 2}/metrics").read().decode() for n in cluster.numbers
+    )
     evicted = re.findall(r'^tessera_connections_evicted_total\{from="clients"\} (\d+)', pages, re.M)
     return sum(map(int, evicted)), (FOLDER / "waits").read_text().split()
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-command = workers()
+process = spawn(
+    "sh",
+    "-c",
+    'read addresses; exec "$@" "$addresses"',
+    "-",
+    *workers(),
+    stdin=-1,
+    stdout=open(FOLDER / "waits", "w"),
+)
+if PARTS > 1 and not CONTROL:
+    resource.setrlimit(resource.RLIMIT_NOFILE, [600, 600])
 cluster = Cluster(serve=["--lanes", 1, *([] if CONTROL else ["--caller-memory", "64MiB"])])
-spawn(*command, cluster.addresses, stdout=open(FOLDER / "waits", "w"))
+process.stdin.write(cluster.addresses.encode() + b"\n")
+process.stdin.flush()
 time.sleep(15)
 if os.environ.get("RESTART") != "0":
     cluster.signal(3, signal.SIGKILL)
@@ -147,4 +162,4 @@ waits = sorted(map(int, paid[len(earlier) :])) or end(2, "the workers do not pay
 told = f"{after - before} connections were evicted for {len(waits)} payments in 10 s; p99 {waits[len(waits) * 99 // 100]} ms"
 if after - before > len(waits):
     end(1, told)
-end(0 if len(waits) > 1500 and (after > before or CONTROL) else 2, told)
+end(0 if len(waits) > 1500 / PARTS and (after > before or CONTROL) else 2, told)

@@ -13,7 +13,7 @@ Python's gRPC learns that a connection has ended only by using it. So there the 
 | Go | 5.9; 5,180 ms | 0.43; 43 ms |
 | Python | 2.0; 19,780 ms | 0.38; 21 ms |
 | Java, with a quarter of the workers | 2.7; 40 ms | 0.49; 33 ms |
-| Rust, the same | RUSTOLD | 0.46; 16 ms |
+| Rust, the same | not run; 15 and 11,976 ms with all workers | 0.46; 16 ms |
 
 These are single runs on three cores of a busy host.
 

@@ -12,10 +12,10 @@ from functools import partial
 from itertools import pairwise
 
 from . import Failure, disks, others, scenarios, wait_until
+from .autopilot import merging, repair
 from .cluster import Clusters, Node
 from .load import Load
 from .moves import figures_with_moves
-from .repair import repair
 
 ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
@@ -184,6 +184,7 @@ def drain(clusters, options, rate):
 
 
 row(repair)
+row(merging)
 
 
 @row

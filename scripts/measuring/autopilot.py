@@ -1,4 +1,4 @@
-"""What the autopilot takes to replace a dead node, and to give it its share again."""
+"""Rows in which the autopilot moves ranges under load."""
 
 import time
 from argparse import Namespace
@@ -35,6 +35,20 @@ def repair(clusters: Clusters, options: Namespace, rate: int | None) -> dict[str
     clusters.stop()
     uneven = round(max(abs(share * len(shares) / sum(shares) - 1) for share in shares), 2)
     return figures | {"share_s": share_s, "uneven": uneven, "ended_under_load": ended_under_load}
+
+
+def merging(clusters: Clusters, options: Namespace, rate: int | None) -> dict[str, object]:
+    """the autopilot merges the ranges that --ranges gives, at half of peak"""
+    cluster = clusters.get()
+    load, counts = Load(cluster, rate=rate or options.peak // 2), []
+    load.sleep_until(0)
+    cluster.ask("settings", "--autopilot", "on", "--merge-after", "0s")
+    for tenth in range(1, 11):
+        load.sleep_until(options.seconds * tenth / 10)
+        counts.append(len(cluster.ranges()))
+    figures = load.figures() | {"ranges_by_tenth": counts}
+    clusters.stop()
+    return figures
 
 
 def is_joining(cluster: Cluster, name: str) -> bool:

@@ -58,7 +58,8 @@ impl<'a> Ledger<'a> {
         let mut merges = 0;
         for pair @ [left, right] in pairs {
             let is_ready = |range: &Range| {
-                self.check_movable(range).is_ok() && range.replicas().iter().all(|&node| self.is_calm(node))
+                self.check_movable(range).is_ok()
+                    && range.replicas().iter().all(|&node| !self.is_disturbed(node))
             };
             if self.is_full() || !pair.into_iter().all(is_ready) {
                 continue;

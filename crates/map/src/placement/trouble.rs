@@ -17,7 +17,7 @@ pub enum Trouble {
     Silent,
     #[strum(to_string = "is catching up")]
     Behind,
-    /// Its peers do not wait, and it may still give ranges away for their load.
+    /// Its peers do not wait, and it may still merge ranges, and give some away for their load.
     #[strum(to_string = "has no processor time to spare")]
     Full,
 }
@@ -53,21 +53,19 @@ impl Ledger<'_> {
         self.disturbed.get_or_init(find).contains(&node)
     }
 
-    pub fn is_calm(&self, node: NodeId) -> bool {
-        self[node].member.trouble().is_none() && !self.is_disturbed(node)
-    }
-
     /// Zones, a joining node and a disk that is filling wait for nobody.
     pub fn must_wait(&self, &Prospect { range, from, to, reason, .. }: &Prospect) -> bool {
-        let is_troubled = |node: &NodeId| !self.is_calm(*node);
+        let is_troubled = |&node: &NodeId| self[node].member.trouble().is_some() || self.is_disturbed(node);
         match reason {
             Reason::Bytes if from.is_some_and(|from| self[from].member.room.filling) => false,
             Reason::Load => {
                 to.iter().any(is_troubled) || range.replicas().iter().any(|&node| self.is_disturbed(node))
             }
-            Reason::Bytes | Reason::Merge | Reason::ReplicaSets => {
-                to.iter().chain(range.replicas()).any(is_troubled)
-            }
+            // Narrow ranges may be what fills a node, so their merges go on there, though with one copy at a time.
+            Reason::Merge => to.iter().chain(range.replicas()).any(|&node| {
+                self.is_disturbed(node) || is_troubled(&node) && self[node].sending + self[node].arriving > 0
+            }),
+            Reason::Bytes | Reason::ReplicaSets => to.iter().chain(range.replicas()).any(is_troubled),
             _ => false,
         }
     }

@@ -83,6 +83,21 @@ fn a_full_node_gives_ranges_away_only_for_their_load_and_to_a_node_with_room() {
 }
 
 #[test]
+fn full_nodes_merge_their_ranges_with_one_copy_at_a_time() {
+    let mut cluster = piloted(6, 60);
+    cluster.gauge(|_, _| Gauge { dormant: true, ..bytes(30) });
+    let moves = |cluster: &Cluster| {
+        let plan = steer(&cluster.map, 1, &|_| true, NONE_RECENT);
+        plan.iter().filter(|change| matches!(change, Change::Move { .. })).count()
+    };
+    assert!(moves(&cluster) > 1);
+    (1..=6).for_each(|node| cluster.make(Change::Condition(NodeId(node), FULL)));
+    assert_eq!(moves(&cluster), 1);
+    cluster.fly();
+    assert!(data(&cluster.map).count() < 40);
+}
+
+#[test]
 fn bytes_are_shared_by_the_sizes_of_the_disks() {
     for (nodes, zones) in [(6, 3), (30, 3), (12, 1)] {
         let mut cluster = Cluster::found(nodes, zones, 240, 3);

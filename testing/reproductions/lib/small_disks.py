@@ -117,6 +117,9 @@ class Cluster:
         founded = self.run("init", *flags, timeout=90)
         if founded.returncode or not wait_for(lambda: all(node.is_ready() for node in self.nodes), 60):
             end(2, f"cannot found a cluster: {founded.stderr} {self.nodes[0].log()[-500:]}")
+        # The stories arrange their ranges themselves, and would have them split for so small a disk.
+        if self.run("settings", "--range-size", "1GiB").returncode:
+            end(2, "cannot set the size of the ranges")
 
     def command(self, *words):
         return ["tessera", "--addr", ",".join(self.addresses), *words]

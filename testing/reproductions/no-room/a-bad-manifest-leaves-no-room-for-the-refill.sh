@@ -13,6 +13,7 @@ export TESSERA_ADDR=127.0.0.1:$PORT
 field() { python3 -c "import json; v = json.load(open('$DIR/cluster.json'))['nodes'][$1 - 1]['$2']; print(*(v if type(v) is list else [v]))"; }
 tessera dev --nodes 3 --ranges 4 --autopilot --dir "$DIR" --base-port "$PORT" -- --disk-quota "${QUOTA:-256MiB}" >/dev/null 2>&1 & pids+=($!)
 for _ in $(seq 150); do [ -f "$DIR/cluster.json" ] && break; sleep 0.2; done; [ -f "$DIR/cluster.json" ] || exit 2
+tessera settings --range-size 1GiB >/dev/null || exit 2
 value=$(head -c 750000 /dev/urandom | base64 -w0)
 for i in $(seq 110); do echo "put acct/$((i % 4 * 25))000001/$i $value" | tessera txn; sleep 0.05; done >/dev/null
 sleep 8; n2=$(field 2 pid); kill "$n2"; while kill -0 "$n2" 2>/dev/null; do sleep 0.1; done

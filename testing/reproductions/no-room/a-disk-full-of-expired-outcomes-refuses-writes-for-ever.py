@@ -45,6 +45,8 @@ nodes = [serve(index) for index in range(3)]
 try:
     if tessera("init", "--ranges", "1", "--retention", f"{RETENTION}s").returncode:
         sys.exit(2)
+    if tessera("settings", "--range-size", "1GiB").returncode:
+        sys.exit(2)
     set_ballast(BALLAST)
     client, count, began = Client(addresses), 0, time.time()
     with ThreadPoolExecutor(32) as pool:

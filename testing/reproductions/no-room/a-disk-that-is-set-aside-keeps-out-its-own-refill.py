@@ -46,6 +46,7 @@ def metrics(n):
 
 for n in (1, 2, 3): serve(n, "abc"[n - 1], "--small", "--disk-quota", "256MiB")
 must("init", "--ranges", 8, via=(1, 2, 3))
+must("settings", "--range-size", "1GiB", via=(1, 2, 3))
 rows = 50 if os.environ.get("CONTROL") else 120
 for row in range(rows): must("txn", input=f"put acct/{row * 100_000_000 // rows:08} {base64.b64encode(os.urandom(750_000)).decode()}\n")
 time.sleep(3)

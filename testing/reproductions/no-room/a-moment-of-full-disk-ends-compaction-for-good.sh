@@ -14,7 +14,7 @@ for n in 1 2 3; do
     tessera serve --name n$n --data-dir "$DIR/n$n/data" --listen 127.0.0.1:$((PORT + 3 * n - 3)) --small 2>"$DIR/log$n" & pids+=($!)
 done
 export TESSERA_ADDR=127.0.0.1:$PORT,127.0.0.1:$((PORT + 3)),127.0.0.1:$((PORT + 6))
-tessera init --ranges 1 >/dev/null || exit 2
+tessera init --ranges 1 >/dev/null && tessera settings --range-size 1GiB >/dev/null || exit 2
 tessera put a/first 1 >/dev/null || exit 2
 sleep 2
 

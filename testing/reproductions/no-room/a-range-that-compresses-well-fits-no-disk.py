@@ -45,6 +45,7 @@ def metrics(n):
 
 for n in (1, 2, 3): serve(n, "abc"[n - 1], "--small", "--disk-quota", "256MiB")
 must("init", "--ranges", 1, via=(1, 2, 3))
+must("settings", "--range-size", "1GiB", via=(1, 2, 3))
 # Ledger rows of fixed width, mostly padding. The control writes as many bytes to the disk, but random ones.
 for batch in range(25 if os.environ.get("CONTROL") else 550):
     value = lambda: base64.b64encode(os.urandom(7500 if os.environ.get("CONTROL") else 225)).decode().ljust(10_000, "_")

@@ -47,6 +47,7 @@ def metrics(n):
 FLAGS = ("--small", "--disk-quota", "256MiB")
 for n in (1, 2, 3): serve(n, "abc"[n - 1], *FLAGS)
 must("init", "--ranges", 1, via=(1, 2, 3))
+must("settings", "--range-size", "1GiB", via=(1, 2, 3))
 def is_taken(key, size):
     value = base64.b64encode(os.urandom(max(1, size * 3 // 4))).decode()
     return tessera("txn", input=f"put {key} {value}\n")[0] == 0

@@ -11,6 +11,7 @@ trap 'kill $dev 2>/dev/null; wait; rm -rf "$DIR"' EXIT
 export TESSERA_ADDR=127.0.0.1:$((PORT + 3))
 tessera dev --nodes "${NODES:-6}" --ranges 8 ${AUTOPILOT---autopilot} --dir "$DIR" --base-port "$PORT" -- --disk-quota 2GiB >/dev/null 2>&1 & dev=$!
 for _ in $(seq 150); do [ -f "$DIR/cluster.json" ] && break; sleep 0.2; done; [ -f "$DIR/cluster.json" ] || exit 2
+tessera settings --range-size 1GiB --balance paused >/dev/null || exit 2      # so the range stays on the full disk
 tessera put a/alice 1000 >/dev/null || exit 2
 tessera status | grep -E '^1 ' | cut -c1-120
 used=$(du -sm --apparent-size "$DIR/n1/data" | cut -f1)

@@ -31,6 +31,7 @@ impl Cluster {
         cluster.nodes = (0..3).map(|node| cluster.serve(node)).collect();
         let all = [0, 1, 2].map(|node| cluster.address(node, 0)).join(",");
         tessera(&format!("init --addr {all} --ranges 1")).succeeds();
+        cluster.run("settings --range-size 1GiB");
         cluster
     }
 

@@ -2,7 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroU64};
 
-use tessera_map::placement::{steer, strains};
+use tessera_map::placement::{source_of_repair, steer, strains};
 use tessera_map::{Autopilot, Change, Condition, Gauge, Health, Reason};
 use tessera_model::NodeId;
 
@@ -95,6 +95,22 @@ fn full_nodes_merge_their_ranges_with_one_copy_at_a_time() {
     assert_eq!(moves(&cluster), 1);
     cluster.fly();
     assert!(data(&cluster.map).count() < 40);
+}
+
+#[test]
+fn the_copies_of_a_repair_are_dealt_evenly_among_their_sources() {
+    for nodes in [12, 30, 600] {
+        let mut cluster = piloted(nodes, 3 * nodes as usize);
+        cluster.gauge(|_, _| bytes(900));
+        [Health::Quiet, Health::Down].into_iter().for_each(|it| cluster.make(Change::Health(NodeId(7), it)));
+        cluster.down.insert(NodeId(7));
+        cluster.follow_plan();
+        let repairs = || cluster.map.moving().filter(|range| !range.is_system());
+        let dealt = Vec::from_iter(repairs().map(|range| source_of_repair(&cluster.map, range.id).unwrap()));
+        let copies = |node: &NodeId| dealt.iter().filter(|source| *source == node).count();
+        assert!(dealt.len() >= 8 && copies(&NodeId(7)) == 0, "{dealt:?}");
+        assert!(dealt.iter().all(|source| copies(source) <= 3), "{dealt:?}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_map::{Health, Move, Nodes, Reason};
+use tessera_map::{Health, Move, Nodes, Reason, placement};
 use tessera_model::NodeId;
 
 use crate::context::Context;
@@ -228,6 +228,7 @@ pub(super) fn leaver(
 }
 
 /// Those that have stalled least, and were not left for being slow or else are the fastest. Then those that are near, and that stay.
+/// Last, the one that other repairs leave free.
 pub(super) fn best_sources(
     context: &Context,
     group: &Group,
@@ -235,7 +236,8 @@ pub(super) fn best_sources(
     left: &LeftSources,
 ) -> Nodes {
     let leaver = group.range.movement.as_ref().and_then(|movement| movement.from);
-    let rank = |node| (left.of(node), context.is_far(node), Some(node) == leaver);
+    let dealt = placement::source_of_repair(&context.map, group.range.id);
+    let rank = |node| (left.of(node), context.is_far(node), Some(node) == leaver, Some(node) != dealt);
     let best = sources.iter().map(|&node| rank(node)).min();
     sources.retain(|node| Some(rank(*node)) == best);
     sources

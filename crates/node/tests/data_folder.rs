@@ -456,3 +456,22 @@ async fn a_store_that_the_journal_cannot_rebuild_is_filled_by_copies() {
     assert_eq!(node.report().await.id, Some(NodeId(3)));
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_node_whose_indexes_have_used_up_their_memory_says_so_in_the_map_until_it_gets_more() {
+    let mut cluster = Cluster::found().await;
+    let usual = cluster.options[2].resources.store.clone();
+    for (store, lacks_memory) in
+        [(tessera_store::Options { index_bytes: 1, cache_bytes: 0, ..usual.clone() }, true), (usual, false)]
+    {
+        cluster.stop_one().await;
+        cluster.options[2].resources.store = store;
+        let node = cluster.start_one();
+        let flags = || {
+            Some(Vec::from_iter(
+                node.map().borrow().as_ref()?.members().map(|it| it.room.condition.lacks_memory),
+            ))
+        };
+        eventually(async || flags().filter(|flags| *flags == [false, false, lacks_memory])).await;
+    }
+}

@@ -60,6 +60,9 @@ struct Args {
     /// Delete each ledger row as its outcome expires
     #[arg(long)]
     deletes: bool,
+    /// Begin the tiers in an open store, as a node does until it is first restarted
+    #[arg(long)]
+    first_start: bool,
     /// Time statements after every so manieth drain, and so at all depths of level 0. Their summaries count as compaction
     #[arg(long, value_name = "DRAINS")]
     statements_every: Option<u64>,
@@ -95,6 +98,7 @@ fn main() {
         write_buffer_bytes: default.write_buffer_bytes / args.scale as usize,
         level_unit_bytes: default.level_unit_bytes / args.scale,
         table_bytes: default.table_bytes * args.coarse / args.scale,
+        is_new_in_tiers: !args.first_start,
         ..default
     };
     // The node holds half of the ranges.
@@ -111,15 +115,18 @@ fn main() {
         statements: vec![],
     }
     .grow(folder.path());
-    let began = Instant::now();
+    let (began, bytes_before) = (Instant::now(), io_count("self", "rchar"));
     let store = open();
-    println!("opening it took {:.2?}", began.elapsed());
+    let [read, index] =
+        [io_count("self", "rchar") - bytes_before, store.index_bytes()].map(|it| it * args.scale / 1_000_000);
+    println!("a start took {:.2?} here, and would read {read} MB for {index} MB of indexes", began.elapsed());
     prove_all(&store);
 }
 
 impl Run<'_> {
     fn grow(mut self, folder: &Path) {
         let _urgency = [Work::Flush, Work::Compaction, Work::Freeing].map(|it| self.store.budget().urge(it));
+        self.store.begin_tiers().unwrap();
         self.open_accounts();
         let (first, mut turn, scale) = (self.measure(), 0, self.args.scale);
         for mark in &self.args.marks {

@@ -1,5 +1,5 @@
-//! Compacts what piles up, long keys and outcomes, in tiers. A row is then rewritten once on the way to 70 GB, and twice
-//! on the way to 500. RocksDB chooses nothing in those families.
+//! Compacts what piles up, long keys and outcomes, in tiers. A row is then rewritten once on the way to 85 GB, and twice
+//! on the way to 700. RocksDB chooses nothing in those families.
 //!
 //! Each level below 0 holds one sorted *run*, and older runs lie deeper.
 //!
@@ -40,7 +40,7 @@ pub const MARKER: &str = "has-tiers";
 /// Those beyond the runs take the gatherings that come during a long merge.
 pub const LEVELS: i32 = 40;
 /// A statement of a quiet account reads a block of each.
-const RUNS_MAX: usize = 12;
+const RUNS_MAX: usize = 14;
 /// While both are due, merging gets so many bytes for each of a gathering. It needs one or two in the long run.
 const MERGED_PER_GATHERED: u64 = 3;
 /// A drain waits so long for each table by which level 0 is too deep.

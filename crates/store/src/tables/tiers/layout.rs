@@ -72,9 +72,13 @@ impl<'a> Layout<'a> {
 
     /// The most tables of level 0 that reach across one key. A large copy may lie there in many that do not overlap.
     pub fn depth(&self) -> usize {
+        let mut ends: Vec<_> = self.young.iter().map(|table| last_key(table)).collect();
+        let mut starts: Vec<_> = self.young.iter().map(|table| first_key(table)).collect();
+        ends.sort_unstable();
+        starts.sort_unstable();
         let spanning =
-            |key| self.young.iter().filter(|it| (first_key(it)..=last_key(it)).contains(&key)).count();
-        self.young.iter().map(|table| spanning(first_key(table))).max().unwrap_or_default()
+            |(begun, start): (usize, &[u8])| begun.saturating_sub(ends.partition_point(|end| *end < start));
+        (1..).zip(starts).map(spanning).max().unwrap_or_default()
     }
 
     /// Where level 0 goes: just above the runs, or into the newest if that is tiny or no level is free.
@@ -250,9 +254,6 @@ mod tests {
     #[test]
     fn a_row_is_rewritten_once_in_a_store_of_a_dozen_gatherings_and_thrice_in_one_of_hundreds() {
         let few_levels = Shape { last_level: 6, runs_max: 5, ..SHAPE };
-        for count in [8, 12, 20, 40, 60, 70, 80, 85, 90, 100, 150, 300, 450] {
-            println!("{count}: {:.2}, {:.2}", rewrites(SHAPE, count), rewrites(few_levels, count));
-        }
         assert_eq!(rewrites(SHAPE, 12), 1.0);
         assert!((13..=75).all(|count| rewrites(SHAPE, count) <= 2.1));
         assert!(rewrites(SHAPE, 400) <= 3.3 && rewrites(few_levels, 80) <= 4.0);

@@ -1,4 +1,4 @@
-//! Finds where the runs have rows that were overwritten or deleted. Left alone, a dozen versions of each could pile up.
+//! Finds where the runs have rows that were overwritten or deleted. Left alone, a version of each in every run could pile up.
 //!
 //! It goes by the tables themselves, so a restart forgets nothing. What cannot be read is left for a merge to report.
 

@@ -84,6 +84,10 @@ impl Cluster {
     }
 
     async fn found_with(limits: Limits) -> Self {
+        Self::found_under(Settings::default(), limits).await
+    }
+
+    async fn found_under(settings: Settings, limits: Limits) -> Self {
         let folder = TempDir::new().unwrap();
         let mut options: Vec<_> = ["a", "b", "c"].map(|name| options(folder.path(), name)).into();
         let seeds: Vec<_> = options.iter().map(|node| node.config.profile.peer_address.clone()).collect();
@@ -97,7 +101,7 @@ impl Cluster {
             founders.push(eventually(async || node.candidate().await.ok()?).await);
         }
         let layout = [Span::data(), Span::system()].map(|span| (span, (1..=3).map(NodeId).collect()));
-        let map = Map::found(ClusterId(7), Settings::default(), founders, layout.into());
+        let map = Map::found(ClusterId(7), settings, founders, layout.into());
         assert_eq!(nodes[0].0.found(map).await, Ok(true));
         for (node, _) in &nodes {
             eventually(async || node.report().await.serving.then_some(())).await;
@@ -459,10 +463,11 @@ async fn a_store_that_the_journal_cannot_rebuild_is_filled_by_copies() {
 
 #[tokio::test]
 async fn a_node_whose_indexes_have_used_up_their_memory_says_so_in_the_map_until_it_gets_more() {
-    let mut cluster = Cluster::found().await;
+    let settings = Settings { autopilot: tessera_map::Autopilot::ON, ..Settings::default() };
+    let mut cluster = Cluster::found_under(settings, Limits::default()).await;
     let usual = cluster.options[2].resources.store.clone();
     for (store, lacks_memory) in
-        [(tessera_store::Options { index_bytes: 1, cache_bytes: 0, ..usual.clone() }, true), (usual, false)]
+        [(tessera_store::Options { index_bytes: 100, cache_bytes: 0, ..usual.clone() }, true), (usual, false)]
     {
         cluster.stop_one().await;
         cluster.options[2].resources.store = store;

@@ -41,6 +41,8 @@ pub const MARKER: &str = "has-tiers";
 pub const LEVELS: i32 = 40;
 /// A statement of a quiet account reads a block of each.
 const RUNS_MAX: usize = 14;
+/// A step of a merge may have to cut a table of each run, so it takes several times as many.
+const PIECE_TABLES: u64 = 48;
 /// While both are due, merging gets so many bytes for each of a gathering. It needs one or two in the long run.
 const MERGED_PER_GATHERED: u64 = 3;
 /// A drain waits so long for each table by which level 0 is too deep.
@@ -97,13 +99,15 @@ impl Tiers {
         let last_level = if is_on { LEVELS - 1 } else { super::LAST_LEVEL };
         let shape = |family| {
             let gathered_bytes = tuning::base_level_bytes(family, options);
+            let table_bytes =
+                (gathered_bytes / PIECE_TABLES).clamp(options.table_bytes / 4, options.table_bytes);
             Shape {
                 last_level,
                 runs_max: RUNS_MAX.min(last_level as usize - 1),
                 gathered_tables: tuning::GATHERED_FILES,
                 gathered_bytes,
-                piece_bytes: gathered_bytes.max(tuning::COMPACTION_TABLES_MAX * options.table_bytes),
-                table_bytes: options.table_bytes,
+                piece_bytes: gathered_bytes.max(PIECE_TABLES * table_bytes),
+                table_bytes,
             }
         };
         Self {

@@ -143,11 +143,12 @@ impl<'a> Layout<'a> {
         let start = first_key(taken[0]).max(&keys.start);
         let least_end =
             taken.iter().find(|it| rewrites || is_upper(it)).map_or(start, |it| first_key(it).max(start));
-        let mut room_bytes = self.shape.piece_bytes;
-        let excess = taken.iter().find(|table| {
-            room_bytes = room_bytes.saturating_sub(table.size as u64);
-            room_bytes == 0 && first_key(table) > least_end
-        });
+        // However large the tables that it cuts, half of it is to be done with.
+        let mut by_ends = taken.clone();
+        by_ends.sort_by_key(|table| last_key(table));
+        let half_done = beyond(&by_ends, self.shape.piece_bytes / 2).next().map(|table| last_key(table));
+        let excess = beyond(&taken, self.shape.piece_bytes)
+            .find(|it| first_key(it) > least_end && Some(first_key(it)) > half_done);
         let end =
             excess.or(clusters.peek().map(|next| &next[0])).map_or(&keys.end[..], |next| first_key(next));
         let keys = start.to_vec()..end.to_vec();
@@ -194,6 +195,14 @@ impl<'a> Layout<'a> {
         let merged = self.next_merge().map_or(0, |it| bytes(self.runs.range(it).flat_map(|(_, run)| run)));
         merged + if self.is_gathering_due() { bytes(&self.young) } else { 0 }
     }
+}
+
+/// The table with which they come to so many bytes, and all after it.
+fn beyond<'a, 'b>(tables: &'b [&'a LiveFile], mut bytes: u64) -> impl Iterator<Item = &'b &'a LiveFile> {
+    tables.iter().skip_while(move |table| {
+        bytes = bytes.saturating_sub(table.size as u64);
+        bytes > 0
+    })
 }
 
 /// Parts tables, which are in the order of their first keys, wherever none reaches across.

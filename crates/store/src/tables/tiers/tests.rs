@@ -183,7 +183,9 @@ fn runs_are_left_alone_until_there_are_too_many_and_then_merged_within_the_budge
     assert!(before.keys().all(|name| node.levels(Family::Long).contains_key(name)));
     node.add(2, ledger_row);
     assert_eq!(node.runs(Family::Long), 1);
-    assert!(node.spent(Work::Compaction) >= 2 * node.live_bytes());
+    // Once by the gatherings, once by the merge, and some by its cuts.
+    let rewrites = node.spent(Work::Compaction) as f64 / node.live_bytes() as f64;
+    assert!((2.0..2.8).contains(&rewrites), "{rewrites}");
     node.assert_all_is_there();
 }
 

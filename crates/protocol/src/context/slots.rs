@@ -66,8 +66,6 @@ pub(crate) struct SlotId(u32);
 pub(crate) struct Table {
     lane: u8,
     slots: Vec<Slot>,
-    /// For each slot. Few have several waiters, and most have none, so a pass that looks for waiters reads few slots.
-    waiters: Vec<Waiters>,
     tenancy: Tenancy,
     free: Vec<SlotId>,
     index: index::Index,
@@ -80,13 +78,6 @@ pub(crate) struct Table {
     loaded: Loaded,
     /// Only the index depends on it.
     hasher: KeyHasher,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Waiters {
-    None,
-    One,
-    Several,
 }
 
 struct Holding {
@@ -177,19 +168,6 @@ impl Slot {
         }
     }
 
-    /// A waiter has come or left.
-    #[inline(always)]
-    fn after_a_change(&mut self, freed: &mut Runnable) -> Waiters {
-        match self.queue.len() {
-            0 => Waiters::None,
-            1 => Waiters::One,
-            _ => {
-                self.settle(freed);
-                Waiters::Several
-            }
-        }
-    }
-
     /// Q2: whether the waiters up to and with this place need not wait for each other.
     pub fn is_calm(&self, place: Version) -> bool {
         self.integer().is_some_and(|value| self.queue.is_calm(value, place))
@@ -230,10 +208,8 @@ impl Table {
 
     /// Those that have a queue.
     fn within<'a>(&'a self, owner: Tenant, spans: &'a Spans) -> impl Iterator<Item = &'a Slot> {
-        let slots =
-            (!spans.is_empty()).then(|| self.tenancy.near(owner, Heads::of(spans))).into_iter().flatten();
-        let queued = slots.filter(|id| self.waiters[id.index()] != Waiters::None);
-        queued.map(|id| &self[id]).filter(|slot| slot.is_in(spans))
+        let near = (!spans.is_empty()).then(|| self.tenancy.queued_near(owner, Heads::of(spans)));
+        near.into_iter().flatten().map(|id| &self[id]).filter(|slot| slot.is_in(spans))
     }
 
     /// The store's rows were replaced.
@@ -349,7 +325,6 @@ impl Table {
     #[cold]
     fn grow(&mut self) -> SlotId {
         self.slots.push(Slot::free());
-        self.waiters.push(Waiters::None);
         self.tenancy.grow();
         SlotId::new(self.lane, self.slots.len() as u32 - 1)
     }
@@ -386,8 +361,6 @@ impl Table {
             let room = 4 * self.tenancy.len().max(SLOTS_FEW);
             self.slots.truncate(self.tenancy.len());
             self.slots.shrink_to(room);
-            self.waiters.truncate(self.tenancy.len());
-            self.waiters.shrink_to(room);
             self.unstored.shrink_to(room);
             self.index.shrink_to(room);
         }
@@ -401,7 +374,8 @@ impl Table {
     pub fn join_queue(&mut self, id: SlotId, waiter: Waiter, freed: &mut Runnable) {
         let slot = &mut self.slots[id.index()];
         slot.queue.insert(waiter);
-        self.waiters[id.index()] = slot.after_a_change(freed);
+        slot.settle(freed);
+        self.tenancy.set_waiters(id, slot.queue.len());
     }
 
     /// Adds those whom the attempt has held up to `freed`.
@@ -410,7 +384,8 @@ impl Table {
             self.warm_ahead(&footprint.touches, cell);
             let slot = &mut self.slots[touch.slot.index()];
             slot.queue.remove(place, freed);
-            self.waiters[touch.slot.index()] = slot.after_a_change(freed);
+            slot.settle(freed);
+            self.tenancy.set_waiters(touch.slot, slot.queue.len());
         }
     }
 
@@ -428,7 +403,7 @@ impl Table {
 
     #[inline(always)]
     pub fn is_crowded(&self, id: SlotId) -> bool {
-        self.waiters[id.index()] == Waiters::Several
+        self.tenancy.is_crowded(id)
     }
 
     /// Call it at each cell in turn, in the first pass over a share that has waited. Its slots have gone cold since.
@@ -495,15 +470,18 @@ impl Table {
     /// The rows of the spans that the store may lack, so that a scan need not wait for a sync while
     /// their writers wait for it. `None` if they take more than the room, and the store had better catch up.
     fn unstored(&self, owner: Tenant, spans: &Spans, mut room: usize) -> Option<Vec<(Key, Option<Row>)>> {
-        let written = self.unstored.iter().rev().take_while(|(position, _)| *position > self.stored);
-        let heads = Heads::of(spans);
-        let ours = written
-            .filter(|(_, id)| heads.include(self.tenancy.head(*id)) && self.tenancy.owner(*id) == owner);
+        let first = self.unstored.partition_point(|(position, _)| *position <= self.stored);
+        let (heads, mut ours) = (Heads::of(spans), Vec::new());
+        self.unstored.range(first..).for_each(|&(_, id)| {
+            if heads.include(self.tenancy.head(id)) && self.tenancy.owner(id) == owner {
+                ours.push(&self[id]);
+            }
+        });
         let copy = |slot: &Slot| {
             room = room.checked_sub(slot.cell.key().len() + OVERHEAD_BYTES)?;
             slot.entry()
         };
-        ours.map(|&(_, id)| &self[id]).filter(|slot| slot.is_in(spans)).map(copy).collect()
+        ours.into_iter().rev().filter(|slot| slot.is_in(spans)).map(copy).collect()
     }
 }
 

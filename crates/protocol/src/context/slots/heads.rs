@@ -48,8 +48,6 @@ impl Head {
 }
 
 impl Heads {
-    pub const ALL: Self = Self { low: Head(0), high: Head::OUTCOME };
-
     pub fn of(spans: &Spans) -> Self {
         let nothing = Self { low: Head::OUTCOME, high: Head::default() };
         let join = |all: Self, one: Self| Self { low: all.low.min(one.low), high: all.high.max(one.high) };

@@ -55,9 +55,10 @@ impl<'a> Outlook<'a> {
     /// Leaves out those on which it can meet no other attempt, which are most of a bundle's.
     #[inline(always)]
     pub fn contested_cells(self) -> impl Iterator<Item = (&'a Slot, Touch)> {
-        let (table, are_all) = (self.slots.of(self.footprint), !(self.is_queued && self.scans.is_empty()));
-        let touches =
-            self.footprint.touches.iter().filter(move |touch| table.is_crowded(touch.slot) || are_all);
+        let (table, Self { scans, is_queued, .. }) = (self.slots.of(self.footprint), self);
+        let may_be_scanned = move |id| scans.iter().any(|scan| scan.heads.include(table.tenancy.head(id)));
+        let is_contested = move |id| table.is_crowded(id) || !is_queued || may_be_scanned(id);
+        let touches = self.footprint.touches.iter().filter(move |touch| is_contested(touch.slot));
         touches.map(move |&touch| (&table[touch.slot], touch))
     }
 

@@ -1,11 +1,11 @@
-//! Which owner has each slot, laid out so that a scan finds its own range's quickly among all the node's.
+//! Which owner has each slot, and whether it has waiters. A pass that looks for those, as a scan's does, then reads few slots.
 
 use slotmap::Key as _;
 use tessera_model::warm::warm;
 
 use super::{Head, Heads, SlotId, Tenant};
 
-const BLOCK_SLOTS: usize = 64;
+const BLOCK_SLOTS: usize = u64::BITS as usize;
 
 #[derive(Default)]
 pub(super) struct Tenancy {
@@ -14,9 +14,17 @@ pub(super) struct Tenancy {
     owners: Vec<Tenant>,
     /// Of their cells. That of a free slot means nothing.
     heads: Vec<Head>,
-    /// For each block of slots, a bit of every owner that has had one of them since the last refresh. So a range
-    /// that is stuck with a million slots costs the scans of others little.
-    blocks: Vec<u64>,
+    blocks: Vec<Block>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Block {
+    /// A bit of every owner that has had one of its slots since the last refresh. So a range that is stuck with a million
+    /// slots costs the scans of others little.
+    owners: u64,
+    /// A bit for each slot that has any waiter, and for each that has several.
+    queued: u64,
+    crowded: u64,
 }
 
 impl Tenancy {
@@ -42,32 +50,52 @@ impl Tenancy {
         warm(&self.owners[id.index()]);
     }
 
-    pub fn of(&self, owner: Tenant) -> impl Iterator<Item = SlotId> {
-        self.near(owner, Heads::ALL)
+    #[inline(always)]
+    pub fn is_crowded(&self, id: SlotId) -> bool {
+        self.blocks[id.index() / BLOCK_SLOTS].crowded >> (id.index() % BLOCK_SLOTS) & 1 != 0
     }
 
-    /// Those of its slots that have one of these heads.
-    pub fn near(&self, owner: Tenant, wanted: Heads) -> impl Iterator<Item = SlotId> {
-        let blocks = self.blocks.iter().zip(self.heads.chunks(BLOCK_SLOTS)).enumerate();
-        blocks.filter(move |(_, (bits, _))| *bits & bit(owner) != 0).flat_map(move |(block, (_, heads))| {
-            let numbered = (block * BLOCK_SLOTS..).zip(heads);
-            numbered
-                .filter(move |&(index, head)| wanted.include(*head) && self.owners[index] == owner)
-                .map(|(index, _)| SlotId::new(self.lane, index as u32))
-        })
+    #[inline(always)]
+    pub fn set_waiters(&mut self, id: SlotId, count: usize) {
+        let (block, place) = (&mut self.blocks[id.index() / BLOCK_SLOTS], id.index() % BLOCK_SLOTS);
+        block.queued = block.queued & !(1 << place) | u64::from(count > 0) << place;
+        block.crowded = block.crowded & !(1 << place) | u64::from(count > 1) << place;
+    }
+
+    pub fn of(&self, owner: Tenant) -> impl Iterator<Item = SlotId> {
+        let blocks = self.blocks.iter().enumerate().filter(move |(_, it)| it.owners & bit(owner) != 0);
+        let places = blocks.flat_map(|(number, _)| number * BLOCK_SLOTS..(number + 1) * BLOCK_SLOTS);
+        let ours = places.filter(move |&index| self.owners.get(index) == Some(&owner));
+        ours.map(|index| SlotId::new(self.lane, index as u32))
+    }
+
+    /// Those of its slots that have waiters, and one of these heads.
+    pub fn queued_near(&self, owner: Tenant, wanted: Heads) -> Vec<SlotId> {
+        let mut found = Vec::new();
+        for (number, block) in self.blocks.iter().enumerate().filter(|(_, it)| it.owners & bit(owner) != 0) {
+            let mut queued = block.queued;
+            while queued != 0 {
+                let index = number * BLOCK_SLOTS + queued.trailing_zeros() as usize;
+                if wanted.include(self.heads[index]) && self.owners[index] == owner {
+                    found.push(SlotId::new(self.lane, index as u32));
+                }
+                queued &= queued - 1;
+            }
+        }
+        found
     }
 
     /// Adds a free slot.
     pub fn grow(&mut self) {
         self.owners.push(Tenant::null());
         self.heads.push(Head::default());
-        self.blocks.resize(self.owners.len().div_ceil(BLOCK_SLOTS), 0);
+        self.blocks.resize(self.owners.len().div_ceil(BLOCK_SLOTS), Block::default());
     }
 
     #[inline]
     pub fn set(&mut self, id: SlotId, owner: Tenant, head: Head) {
         (self.owners[id.index()], self.heads[id.index()]) = (owner, head);
-        self.blocks[id.index() / BLOCK_SLOTS] |= bit(owner);
+        self.blocks[id.index() / BLOCK_SLOTS].owners |= bit(owner);
     }
 
     #[inline]
@@ -76,10 +104,11 @@ impl Tenancy {
     }
 
     pub fn refresh(&mut self) {
-        for (bits, owners) in
-            self.blocks.iter_mut().zip(self.owners.chunks(BLOCK_SLOTS)).filter(|(bits, _)| **bits != 0)
+        for (block, owners) in
+            self.blocks.iter_mut().zip(self.owners.chunks(BLOCK_SLOTS)).filter(|(block, _)| block.owners != 0)
         {
-            *bits = owners.iter().filter(|owner| !owner.is_null()).fold(0, |bits, &owner| bits | bit(owner));
+            block.owners =
+                owners.iter().filter(|owner| !owner.is_null()).fold(0, |bits, &owner| bits | bit(owner));
         }
     }
 

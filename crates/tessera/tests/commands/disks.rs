@@ -45,6 +45,44 @@ fn fill_and_stop(dev: &Dev, rows: usize) -> PathBuf {
     dev.folder().join("n2/data/current/store")
 }
 
+/// In the second of the large rows.
+fn flip_a_bit(store: &std::path::Path) {
+    let files = fs::read_dir(store.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
+    let table = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    let flipped = fs::read(&table).unwrap()[150_000] ^ 1;
+    let table = fs::OpenOptions::new().write(true).open(table).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&table, &[flipped], 150_000).unwrap();
+}
+
+/// The node may find it as it starts, or only once a check reads it.
+#[test]
+fn a_node_starts_on_a_bad_block_which_costs_only_its_own_range() {
+    let mut dev = Dev::start("--nodes 3 --ranges 2");
+    let store = fill_and_stop(&dev, 10);
+    flip_a_bit(&store);
+    dev.via = "n3";
+    let n2 = dev.start_again("n2");
+    eventually("n2 serves", || dev.run("status").succeeds().contains("3 of 3 nodes serving").then_some(()));
+    dev.signal("n1", Signal::KILL);
+    let is_damaged = |range: usize| dev.json("status --probe")["ranges"][range]["damaged"][0] == "n2";
+    eventually("the damage is found and made good", || {
+        assert!(!is_damaged(1) && !is_damaged(2));
+        let is_found = n2.stderr().contains("repairs its store");
+        if !is_found {
+            dev.run("check --range 1 --dry-run");
+        }
+        (is_found && !is_damaged(0)).then_some(())
+    });
+    dev.via = "n2";
+    assert_eq!(dev.run("get acct/50000001").succeeds(), "100");
+    assert!((0..10).all(|row| dev.run(&format!("get a/{row}")).succeeds().len() == 100_000));
+    assert!(store.join("damaged").exists() && !dev.folder().join("n2/data/set-aside").exists());
+    dev.revive("n1");
+    eventually("all agree", || {
+        dev.run("check --dry-run").stdout.contains("all replicas agree").then_some(())
+    });
+}
+
 #[test]
 fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
     let mut dev = Dev::start("--nodes 3 --ranges 2");
@@ -57,11 +95,7 @@ fn a_bad_block_costs_only_its_own_range_and_is_made_good() {
     eventually("n2 serves", || dev.run("status").succeeds().contains("3 of 3 nodes serving").then_some(()));
     dev.signal("n1", Signal::KILL);
     // Only now, since a node that starts may read all its rows to seal them.
-    let files = fs::read_dir(store.join("rows-v2")).unwrap().map(|entry| entry.unwrap().path());
-    let table = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
-    let flipped = fs::read(&table).unwrap()[150_000] ^ 1;
-    let table = fs::OpenOptions::new().write(true).open(table).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&table, &[flipped], 150_000).unwrap();
+    flip_a_bit(&store);
     let damaged = || {
         dev.json("status --probe")["ranges"]
             .as_array()

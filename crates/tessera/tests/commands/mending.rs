@@ -131,8 +131,7 @@ fn a_mend_that_deletes_a_row_needs_force() {
 }
 
 /// n1 has a wrong balance under a matching seal. The proof that n2 begins in the dispute meets its bad block.
-#[test]
-fn a_bad_block_of_the_right_replica_is_mended_from_the_wrong_one() {
+fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
     let mut dev = bank();
     let page = |row: u64| {
         let mut random = fastrand::Rng::with_seed(row);
@@ -158,11 +157,29 @@ fn a_bad_block_of_the_right_replica_is_mended_from_the_wrong_one() {
     let replicas = listed(&dev, 1);
     assert_eq!((&replicas[0]["node"], &replicas[0]["unmended"]), (&json!("n2"), &json!([])));
     await_halt(&dev);
-    eventually("n2 is kept", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
-    eventually("n1 knows", || dev.run("range resume 1 --keep n1").stderr.contains("outvoted").then_some(()));
-    dev.run("range mend 1 --apply").succeeds();
+    if is_kept_first {
+        eventually("n2 is kept", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
+        eventually("n1 knows", || {
+            dev.run("range resume 1 --keep n1").stderr.contains("outvoted").then_some(())
+        });
+        dev.run("range mend 1 --apply").succeeds();
+    } else {
+        dev.run("range mend 1 --apply").succeeds();
+        dev.run("range resume 1 --keep n2").succeeds();
+    }
     assert_pays(&dev, ["89", "50", "10"]);
     assert!((0..10).all(|row| dev.run(&format!("get f/{row}")).succeeds() == page(row)));
+}
+
+#[test]
+fn a_bad_block_of_the_right_replica_is_mended_from_the_wrong_one() {
+    mend_a_bad_block_from_the_wrong_replica(true);
+}
+
+/// Both then add up, so the halt cannot end by itself.
+#[test]
+fn a_replica_that_is_mended_is_kept_without_force() {
+    mend_a_bad_block_from_the_wrong_replica(false);
 }
 
 #[test]

@@ -86,6 +86,34 @@ fn a_disk_that_was_set_aside_is_taken_back_at_an_operators_word() {
     cluster.finish();
 }
 
+/// The same, where the right disk has a write that 3 and the copy lack. An operator has let the copy go on.
+#[test]
+fn a_disk_that_is_taken_back_brings_a_write_that_only_it_has() {
+    let mut cluster = strict(&[1, 2, 3]);
+    cluster.run_for(FORGETTING);
+    cluster.back_up(2);
+    let missed = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.kill(1);
+    cluster.swap_disks(2);
+    cluster.lift(missed);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2));
+    cluster.overrule(2, cluster.word_for(2));
+    assert!(serves(&mut cluster, 2));
+    cluster.swap_disks(2);
+    cluster.start(2);
+    assert!(!serves(&mut cluster, 2) && cluster.report(2).may_reinstate);
+    cluster.take_back(2);
+    assert!(serves(&mut cluster, 2));
+    cluster.commit(2, &["k0"]);
+    assert_eq!(cluster.read(3, "k0"), "1,2,3,");
+    cluster.start(1);
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.count(Event::RangeHalted), 0);
+    cluster.finish();
+}
+
 #[test]
 fn the_right_disk_keeps_its_place_after_an_old_one_has_only_waited() {
     let mut cluster = back_on_the_right_disk();

@@ -55,10 +55,10 @@ fn overlapping_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_wa
     end_without_a_gap(cluster);
 }
 
-/// `C4-late-effects-unjournaled`, `C4-late-effects-not-repeated`.
+/// `C4-late-effects-unjournaled`, `C4-late-effects-not-repeated`. The copy of 2 may lead to a checkpoint, so in one story 1 must be the source.
 #[test]
 fn the_writes_of_an_attempt_that_was_stuck_outlast_checkpoints_and_restarts() {
-    for (rounds, checkpoint_bytes) in [(0, 1 << 30), (4, 64 << 10)] {
+    for (rounds, checkpoint_bytes, dead) in [(0, 1 << 30, None), (0, 1 << 30, Some(2)), (4, 64 << 10, None)] {
         let mut cluster = without_backlogs(|plan| plan.limits.checkpoint_bytes = checkpoint_bytes);
         withhold_parts(&mut cluster);
         add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
@@ -69,6 +69,7 @@ fn the_writes_of_an_attempt_that_was_stuck_outlast_checkpoints_and_restarts() {
         (0..rounds).for_each(|_| write(&mut cluster));
         restart(&mut cluster, &[1, 2]);
         write(&mut cluster);
+        dead.into_iter().for_each(|machine| cluster.kill(machine));
         end_without_a_gap(cluster);
     }
 }
@@ -147,7 +148,23 @@ fn the_last_copy_may_come_after_a_split() {
     end_without_a_gap(cluster);
 }
 
-/// `C4-reach-not-repeated`. In one story 3 is back for the merge, but gets no copy, and takes checkpoints.
+/// `C4-reach-not-repeated`. The copy of one half leads to a checkpoint.
+#[test]
+fn the_last_copy_may_come_after_a_split_a_checkpoint_and_a_restart() {
+    let mut cluster = with_the_third_away();
+    split(&mut cluster);
+    let copies = cluster.discard_messages(|_, message| {
+        matches!(message, Message::Range(_, ToRange::WantCopy(request)) if request.span.contains(b"k0"))
+    });
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.report(3).counters.get(Event::Checkpoint) > 0);
+    cluster.run_for(FORGETTING);
+    cluster.kill(3);
+    cluster.lift(copies);
+    end_without_a_gap(cluster);
+}
+
+/// In one story 3 is back for the merge, but gets no copy.
 #[test]
 fn the_last_copy_may_come_after_a_split_a_merge_moves_and_restarts() {
     for is_back_early in [false, true] {
@@ -183,9 +200,18 @@ fn a_stuck_attempt_that_the_straggler_has_applied_is_not_logged_again_after_a_sp
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
     leave_some_times_to_the_third(&mut cluster);
     let before = stored(&cluster, 3, "k0");
+    let to_others = cluster.discard_messages(|parcel, message| match message {
+        Message::Share(_, ToShare::Applied { .. }) => parcel.from.0 == 3,
+        _ => parcel.to.0 != 3 && is_a_part(parcel, message),
+    });
     cluster.lift(parts);
     cluster.run_until(|cluster| stored(cluster, 3, "k0") > before);
+    let before = stored(&cluster, 3, "k0");
+    add(&mut cluster, 7, &[("k0", 1000)]);
+    cluster.run_until(|cluster| stored(cluster, 3, "k0") > before);
     cluster.kill(3);
+    cluster.lift(to_others);
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 3 && matches!(message, Message::Archived(..)));
     split(&mut cluster);
     end_without_a_gap(cluster);
 }
@@ -222,9 +248,8 @@ fn a_replica_that_has_executed_alone_may_go_down_as_its_copy_is_installed() {
 
 /// Adds and appends are stuck on two other ranges, which come back apart, while the replicas take copies in any order.
 /// The next goes down as the last one comes up.
-#[test]
-fn no_order_of_copies_and_stuck_attempts_leaves_a_gap_or_a_false_sum() {
-    let seeds: u64 = std::env::var("COPY_ORDERS").map_or(8, |it| it.parse().unwrap());
+fn take_copies_in_any_order(usual_seeds: u64, meanwhile: fn(&mut Script)) {
+    let seeds: u64 = std::env::var("COPY_ORDERS").map_or(usual_seeds, |it| it.parse().unwrap());
     let mut failed = vec![];
     for seed in 0..seeds {
         let rng = &mut Rng::with_seed(seed);
@@ -257,6 +282,7 @@ fn no_order_of_copies_and_stuck_attempts_leaves_a_gap_or_a_false_sum() {
             let next = rng.choice(Vec::from_iter((1..=3).filter(|&it| Some(it) != down))).unwrap();
             cluster.kill(next);
             down.replace(next).into_iter().for_each(|last| cluster.start(last));
+            meanwhile(&mut cluster);
             work(&mut cluster, rng);
             if rng.bool() {
                 cluster.start(down.take().unwrap());
@@ -272,23 +298,42 @@ fn no_order_of_copies_and_stuck_attempts_leaves_a_gap_or_a_false_sum() {
     assert_eq!(failed, [], "{} of {seeds}", failed.len());
 }
 
-/// `W11-intact-unproved`. No mark passes the stuck attempt, so nothing else has the straggler prove those sums. The proof of its
-/// whole range is not waited out.
+/// `W11-intact-unproved`. A straggler that has missed a generation marks nothing, so nothing else has it prove those sums. The
+/// proofs of its whole ranges are not waited out.
 #[test]
 fn a_log_outlasts_a_copy_only_if_its_sums_add_up() {
     let mut cluster = without_backlogs(|_| ());
     let parts = withhold_parts(&mut cluster);
     cluster.corrupt(3, "k0", Some("900"));
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
-    cluster.slow_proofs(ms(12_000));
     write(&mut cluster);
-    cluster.kill(3);
+    let away = cluster.isolate(&[3]);
     cluster.lift(parts);
-    write(&mut cluster);
+    split(&mut cluster);
     cluster.discard_messages(|parcel, message| parcel.to.0 == 3 && matches!(message, Message::Archived(..)));
-    cluster.start(3);
-    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    cluster.slow_proofs(ms(20_000));
+    let proofs = cluster.watched("proofs");
+    cluster.lift(away);
+    cluster.run_until(|cluster| cluster.watched("proofs") >= proofs + 2);
     cluster.slow_proofs(Duration::ZERO);
     cluster.run_for(FORGETTING * 10);
     finish_without_a_gap(cluster);
+}
+
+#[test]
+fn no_order_of_copies_and_stuck_attempts_leaves_a_gap_or_a_false_sum() {
+    take_copies_in_any_order(8, |_| ());
+}
+
+/// A change lasts for as long as any attempt is stuck.
+#[test]
+fn nor_does_any_such_order_among_splits_and_merges() {
+    take_copies_in_any_order(4, |cluster| {
+        let (range, key) = (cluster.map().range_of(&Key::new("k0")), Key::new("k0.m"));
+        if range.closing.is_empty() {
+            let change =
+                if range.span.contains(&key) { Change::Split(key) } else { cluster.merge_of(range.id.0) };
+            cluster.propose(OPERATOR, change);
+        }
+    });
 }

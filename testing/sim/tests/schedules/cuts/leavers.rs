@@ -35,12 +35,13 @@ fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move()
     }
 }
 
-/// Adds have passed one another, so each replica's next mark waits for a proof.
+/// Adds have passed one another, and their hashes are lost, so each replica's next mark waits for a proof.
 fn with_a_slow_proof(change: impl FnOnce(&mut Plan), length: Duration) -> Script {
     let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
     change(&mut plan);
     let mut cluster = opened(plan);
     cluster.start_backup(OPERATOR, TICK);
+    cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Sums(_))));
     cluster.slow_proofs(length);
     let parts = cluster.hold_messages(is_a_part);
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);

@@ -52,9 +52,7 @@ pub enum Error {
     /// A feed goes on past it only once the mark is acknowledged.
     #[error("{gap}")]
     Interrupted { gap: Box<Gap>, mark: Timestamp },
-    #[error(
-        "{0}, but for some that a removed node may have forged; decide on those with `tessera backup doubted`"
-    )]
+    #[error("{0}, but for some that may be false; decide on those with `tessera backup doubted`")]
     Doubted(Box<Gap>),
     /// The feed goes on if the slices come after all, or once the mark is acknowledged.
     #[error(

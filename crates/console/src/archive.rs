@@ -18,7 +18,7 @@ pub struct ArchiveHealth {
     pub failures: BTreeMap<String, String>,
     /// Since their start. The archive has a gap unless other replicas had those writes.
     pub nodes_that_dropped_writes: BTreeSet<String>,
-    /// It has a gap, with writes that a removed node may have forged.
+    /// It has a gap, with writes that may be false.
     pub has_doubted_gap: bool,
 }
 

@@ -309,7 +309,7 @@ fn archive(out: &mut Exposition, status: Option<ArchiveStatus>) {
         .value(log_bytes);
     out.counter("tessera_archive_log_losses_total", "Times that the node has dropped unshipped writes.")
         .value(log_losses);
-    out.gauge("tessera_archive_doubted_gap", "Whether a gap has writes that a removed node may have forged.")
+    out.gauge("tessera_archive_doubted_gap", "Whether a gap has writes that may be false.")
         .value(u8::from(has_doubted_gap));
 }
 

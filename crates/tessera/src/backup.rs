@@ -83,7 +83,7 @@ pub enum Command {
         #[command(flatten)]
         source: Source,
     },
-    /// Show, accept or discard writes that could fill a gap, but that a removed node may have forged
+    /// Show, accept or discard writes that could fill a gap, but that may be false
     ///
     /// Under TLS, a node that was cut off together with one that is then removed does not ship what it has logged meanwhile.
     /// It sets that aside in the archive, where no feed or restore reads it. Needs no cluster.

@@ -71,7 +71,7 @@ fn look(link: &Link, archive: &Archive) -> tessera_archive::Result<()> {
     if let Some(gap) = gap.filter(|_| !was_raised) {
         tracing::error!(
             gap = %gap.region,
-            "the archive has a gap, and only writes that a removed node may have forged can fill it; see `tessera backup doubted`"
+            "the archive has a gap, and only writes that may be false can fill it; see `tessera backup doubted`"
         );
     }
     doubted.delete_needless(&mut Pruned::default())

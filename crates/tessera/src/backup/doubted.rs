@@ -1,4 +1,4 @@
-//! `tessera backup doubted`: what an operator does about writes that a removed node may have forged.
+//! `tessera backup doubted`: what an operator does about writes that may be false.
 
 use std::io::Write;
 
@@ -54,7 +54,7 @@ pub async fn run(Args { source, writes, accept, discard }: Args, common: &Common
         (_, true) => "They are deleted, and the gaps stay.",
         _ if gaps.is_empty() => "No gap of the archive has doubted writes.",
         _ => {
-            "A removed node may have forged them. Compare --writes with your own records, and then give --accept or --discard."
+            "A removed node may have forged them, or their replica had a wrong row. Compare --writes with your own records, and then give --accept or --discard."
         }
     };
     let lines = Vec::from_iter(gaps.iter().map(in_words).chain([outcome.into()]));

@@ -52,7 +52,7 @@ impl fmt::Display for ArchiveStatus {
             )?;
         }
         if health.has_doubted_gap {
-            f.write_str("\nit has a gap, with writes that a removed node may have forged; see `tessera backup doubted`")?;
+            f.write_str("\nit has a gap, with writes that may be false; see `tessera backup doubted`")?;
         }
         failures(health).iter().try_for_each(|words| write!(f, "\n{words}"))
     }

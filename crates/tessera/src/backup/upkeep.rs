@@ -20,9 +20,7 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
             archive.verify_from(start, |reached| counts.resume_with(format_args!("--resume {reached}")))?;
         let mut problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
         if !problems.is_empty() && !archive.doubted()?.gaps().is_empty() {
-            problems.push(
-                "a gap has writes that a removed node may have forged; see `tessera backup doubted`".into(),
-            );
+            problems.push("a gap has writes that may be false; see `tessera backup doubted`".into());
         }
         if problems.is_empty() {
             problems.extend(held_back(archive)?);

@@ -33,3 +33,9 @@ fn slow_nodes_are_flagged_once_and_then_delay_few_calls() {
     assert_eq!((report.slow_flags, report.slow_struck), (4, 4), "{report}");
     assert!(report.p99_ms < 100.0, "{report}");
 }
+
+#[test]
+fn nodes_that_are_all_near_their_limit_flag_nobody() {
+    let report = run("--nodes 6 --ranges 16 --rate 9000 --speeds 1.25 --duration 4000");
+    assert!(report.busy_percent_median > 80.0 && report.slow_flags == 0, "{report}");
+}

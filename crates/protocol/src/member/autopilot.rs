@@ -72,6 +72,7 @@ impl Pilot {
 impl Member {
     pub fn note_turn(&mut self, took: Duration) {
         self.pilot.capacity.note_turn(took);
+        self.slowness.note_work(took);
     }
 
     /// Once in each gossip period.

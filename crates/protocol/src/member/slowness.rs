@@ -22,6 +22,8 @@ const BEHIND_LOOKS: u32 = 2;
 /// A node that coordinates nothing may be prompt only for that reason. So each flag for its delay lasts four times as
 /// long as the last, up to so many times over.
 const RELAPSES_MAX: u32 = 4;
+/// A node whose turns take this share of its time is prompt only until it is given another's work.
+const FULL_SHARE: f32 = 0.8;
 
 #[derive(Default)]
 pub(super) struct Slowness {
@@ -30,6 +32,9 @@ pub(super) struct Slowness {
     syncs: (Duration, u32),
     /// The mean of the last period that had any.
     sync_time: Duration,
+    /// The time that the turns since the last look took, and whether those of the last period left none to spare.
+    worked: Duration,
+    is_full: bool,
     turn_at: Instant,
     /// The sum of the squares of the seconds by which turns have come late since the last look.
     overslept: f32,
@@ -54,6 +59,10 @@ impl Slowness {
         }
     }
 
+    pub fn note_work(&mut self, took: Duration) {
+        self.worked += took;
+    }
+
     fn note_turn(&mut self, context: &Context) {
         let (now, before) = (context.now(), std::mem::replace(&mut self.turn_at, context.now()));
         let due = context.agenda.next_timer_at().map_or(now, |at| at.clamp(before.min(now), now));
@@ -61,7 +70,8 @@ impl Slowness {
     }
 
     pub fn on_ask(&self, context: &mut Context, from: NodeId) {
-        let micros = (context.mean_wait().max(self.stall_time) + self.sync_time).as_micros();
+        let least = if self.is_full { context.timing.full_delay() } else { Duration::ZERO };
+        let micros = (context.mean_wait().max(self.stall_time) + self.sync_time).max(least).as_micros();
         context.send(from, Message::Delay(micros.try_into().unwrap_or(u32::MAX)));
     }
 
@@ -76,6 +86,7 @@ impl Slowness {
         let (took, count) = std::mem::take(&mut self.syncs);
         let sync_time = took.checked_div(count).inspect(|&mean| self.sync_time = mean);
         let period = context.now() - std::mem::replace(&mut self.looked_at, context.now());
+        self.is_full = std::mem::take(&mut self.worked) >= period.mul_f32(FULL_SHARE);
         let stall_time = std::mem::take(&mut self.overslept) / period.as_secs_f32() / 2.0;
         self.stall_time = Duration::try_from_secs_f32(stall_time).unwrap_or_default();
         context.mean_wait().max(self.stall_time) + sync_time.unwrap_or_default()

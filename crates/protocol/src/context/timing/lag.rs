@@ -21,6 +21,12 @@ impl Timing {
         self.least_lag()
     }
 
+    /// The least delay that a node reports while it has no time to spare. In a cluster at its limit the queues gather at
+    /// whichever node is a little slower, and to flag that one would only move them.
+    pub(crate) fn full_delay(&self) -> Duration {
+        self.quiet
+    }
+
     /// How often a node that has work looks whether it is slow.
     pub(crate) fn slowness_period(&self) -> Duration {
         self.gossip / 4

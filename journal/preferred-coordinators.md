@@ -30,3 +30,15 @@ hot keys. While the autopilot is paused the gauges stand still, and without any 
 A slow node comes after a far one, although the map knows no distances. Behind an ocean, a node that is only 10 ms slow may have been the better choice.
 
 This change was not timed by itself on real processes.
+
+## What the real ranking showed in the rig
+
+The rig's clients used to ask range N's replicas from zone N on. Its older tests keep that order, as `--fixed-order`, since two of them depend on it.
+
+- In the test of balancing, the busiest thread was at 79% without the autopilot, and at 69% with it. With the ranking it is at 66% either way, so nothing is left to gain.
+- Three nodes lie 70 ms apart, one is dead from the start, and they are offered 6,000 transfers a second. The old order put both ranges on one coordinator, which had learned the length of a round after 6 s.
+  The ranking gives each survivor one range, and **about half of the calls fail for 10 s,** and none from 12 s on. Presumably each has half the attempts from which to learn, and
+  [the mean needs some 300](hot-keys-among-many-nodes.md). That gauge should rise faster from zero. It is not changed.
+
+      tessera-rig --skew uniform --timeout 4000 --nodes 3 --ranges 2 --cross 0 --rate 6000 --far 70 --near 70 --beat 4 \
+          --fault silence --victims 0 --replicas 1 --at 0 --duration 20000 --timeline 2000

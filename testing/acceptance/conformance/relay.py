@@ -101,7 +101,8 @@ class Relay:
                 told.response.CopyFrom(self._transact(node, it.request))
             except Failure as failure:
                 told.failure.code, told.failure.message = failure.code.value[0], failure.message
-            answers.put(pb.ResponseBatch(responses=[told], epoch=told.response.outcome.epoch).SerializeToString())
+            batch = pb.ResponseBatch(responses=[told], epoch=told.response.outcome.epoch)
+            answers.put(batch.SerializeToString())
 
         def read() -> None:
             with contextlib.suppress(grpc.RpcError), ThreadPoolExecutor(64) as threads:

@@ -7,7 +7,7 @@ use tessera_rig::Settings;
 fn the_busiest_machine_is_relieved_within_forty_seconds_and_then_nothing_moves() {
     let [left, balanced] = ["", " --balance"].map(|flag| {
         let flags = format!(
-            "rig --nodes 9 --ranges 60 --rate 500 --speeds 3 --packet 0.1 --message 0.1 \
+            "rig --fixed-order --nodes 9 --ranges 60 --rate 500 --speeds 3 --packet 0.1 --message 0.1 \
              --duration 60000 --warm-up 40000{flag}"
         );
         tessera_rig::run(&Settings::parse_from(flags.split(' ')))

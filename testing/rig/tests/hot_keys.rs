@@ -7,7 +7,7 @@ const MERCHANT: &str = "--nodes 30 --ranges 300 --hot merchant --rate 3000 --far
                         --duration 6000 --warm-up 4000";
 
 fn run(flags: &str) -> Report {
-    let flags = format!("rig --skew uniform --timeout 4000 {flags}");
+    let flags = format!("rig --fixed-order --skew uniform --timeout 4000 {flags}");
     let report = tessera_rig::run(&Settings::parse_from(flags.split(' ')));
     assert_eq!(report.audit_failure, None);
     report

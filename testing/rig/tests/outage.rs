@@ -5,7 +5,7 @@ use tessera_rig::{Report, Settings};
 
 fn run(seed: u64) -> Report {
     let flags = format!(
-        "rig --seed {seed} --nodes 12 --ranges 12 --rate 2000 --reads 200 --statements 100 --hot fee \
+        "rig --fixed-order --seed {seed} --nodes 12 --ranges 12 --rate 2000 --reads 200 --statements 100 --hot fee \
          --packet 0.005 --speeds 3 --fault silence --victims 4 --doubt 0 --timeline 100"
     );
     tessera_rig::run(&Settings::parse_from(flags.split(' ')))

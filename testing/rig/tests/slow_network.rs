@@ -9,7 +9,7 @@ fn run(flags: &str) -> Report {
 
 fn run_after(warm_up_ms: u32, flags: &str) -> Report {
     let flags = format!(
-        "rig --nodes 6 --ranges 60 --jitter 1 --packet 0.02 --message 0.008 --request 0.01 --turn 0.05 \
+        "rig --fixed-order --nodes 6 --ranges 60 --jitter 1 --packet 0.02 --message 0.008 --request 0.01 --turn 0.05 \
          --duration {} --warm-up {warm_up_ms} {flags}",
         warm_up_ms + 500
     );

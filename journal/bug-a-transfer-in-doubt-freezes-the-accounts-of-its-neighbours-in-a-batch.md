@@ -38,3 +38,9 @@ since no voter journals that it has withheld its vote, and so the fast path may 
 
 **Test.** The script of this name, and `a_transfer_in_doubt_holds_up_no_neighbour…` and
 `a_transfer_that_a_batch_has_overtaken…` in `schedules/bystanders.rs`.
+
+## If the batch's coordinator dies
+
+Its voters had withheld their votes, but a recovery found them all, had to assume the fast path, and committed the batch behind the doubt. From cluster version 10 on, a promise leaves out a vote that this incarnation has cast and never told.
+The fast path needs every vote to have been told, so the recovery may choose *invalid*. The vote must then never be told, also after a restart, which the durable promise sees to. A restarted voter does not know what it told, and shows its vote as before.
+The simulator's monitor of lost votes now excuses just such a promise, and fails if that vote is sent before or after. It cannot overhear what a coordinator's own replica tells it.

@@ -204,6 +204,20 @@ fn a_node_that_returns_asks_about_no_attempt_and_coordinates_none_until_it_keeps
     bank.finish();
 }
 
+/// `rejoining-ends-before-the-store`. A replay leaves a store much to do, and the replica executes nothing until that is done.
+#[test]
+fn a_node_that_returns_is_not_relied_on_while_its_store_lacks_its_last_block() {
+    let mut bank = Bank::new();
+    bank.leave_out(3000);
+    bank.pay_until(|bank| bank.cluster.count(Event::BlockReplayed) > 0 && !bank.has_behind(5));
+    bank.pay(50);
+    bank.cluster.stall_store(5, ms(2000));
+    bank.shunned.clear();
+    assert_within(bank.pay(2500), 50);
+    assert_eq!(bank.cluster.count(Event::VoteRefused), 0);
+    bank.finish();
+}
+
 /// Its two replicas have some twenty blocks each to replay, and each takes a round trip of 44 ms.
 fn far_behind() -> Bank {
     let mut bank = Bank::new();
@@ -273,5 +287,33 @@ fn a_row_that_a_block_has_written_is_not_loaded_until_the_store_has_it() {
     cluster.commit(1, &["k0"]);
     cluster.run_for(FORGETTING);
     assert_eq!(cluster.stored_value(3, "k0").as_deref(), Some("1,2,3,"));
+    cluster.finish();
+}
+
+/// `rejoining-for-ever`. 2 and 3 have each just replayed a block, and each then misses the bodies of writes that the other has.
+/// A block with those writes would have only 1 as its witness.
+#[test]
+fn two_replicas_that_await_blocks_at_once_fetch_the_bodies_after_all() {
+    let mut cluster = Script::with(unbundled(plan(&[&[1, 2, 3]])));
+    let miss = |cluster: &mut Script, machine: u32, count: usize| {
+        let lost = cluster.withhold(2 + machine, &[machine], nothing);
+        (0..count).for_each(|number| _ = cluster.append(2 + machine, &[&format!("k0.{machine}.{number}")]));
+        cluster.run_for(ms(5));
+        cluster.lift(lost);
+    };
+    let unfetched =
+        cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Body(_))));
+    for machine in [2, 3] {
+        let replayed = cluster.count(Event::BlockReplayed);
+        miss(&mut cluster, machine, 1);
+        // It is rejoining for as long as its store lacks the block.
+        cluster.stall_store(machine, ms(3000));
+        cluster.run_until(|cluster| cluster.count(Event::BlockReplayed) > replayed);
+    }
+    [2, 3].into_iter().for_each(|machine| miss(&mut cluster, machine, 50));
+    cluster.lift(unfetched);
+    cluster.run_for(ms(6000));
+    assert!((1..=3).all(|machine| !cluster.report(machine).behind));
+    cluster.commit(1, &["k0"]);
     cluster.finish();
 }

@@ -84,8 +84,8 @@ impl Restore {
         self.inherited().map(|archived| &archived.settings)
     }
 
-    pub fn kept_starts(&self) -> &[Key] {
-        self.inherited().map_or(&[], |archived| &archived.kept_starts)
+    pub fn kept_starts(&self) -> impl Iterator<Item = Key> {
+        self.inherited().into_iter().flat_map(|archived| &archived.kept_starts).map(Key::new)
     }
 
     fn inherited(&self) -> Option<&ArchivedSettings> {

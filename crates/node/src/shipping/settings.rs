@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tessera_archive::{Archive, Import, NoteKind};
 use tessera_map::{Boundary, Map, Revoked, Settings};
-use tessera_model::{Epoch, Key};
+use tessera_model::Epoch;
 
 use super::ShippingError;
 
@@ -24,9 +24,9 @@ pub struct ArchivedSettings {
     pub removed_names: Vec<String>,
     #[serde(default)]
     pub revoked: Revoked,
-    /// The boundaries between ranges that an operator has asked for.
+    /// The boundaries between ranges that an operator has asked for. A `Key` cannot be read from JSON.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub kept_starts: Vec<Key>,
+    pub kept_starts: Vec<Vec<u8>>,
     /// Unless it is that with which the archive was begun.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     tick_ms: Option<u32>,
@@ -126,7 +126,7 @@ fn encode(archive: Option<&Archive>, map: &Map) -> Vec<u8> {
         verify_all_writes: map.verifies_all_writes(),
         removed_names,
         revoked: map.revoked().clone(),
-        kept_starts: kept.map(|range| range.span.start.clone()).collect(),
+        kept_starts: kept.map(|range| range.span.start.to_vec()).collect(),
         tick_ms: tick.map(|tick| tick.as_millis() as u32),
     };
     serde_json::to_vec(&kept).expect("it has only names and numbers")

@@ -37,7 +37,7 @@ fn a_cluster_is_finalized_under_load() {
 #[test]
 fn finalizing_keeps_the_settings() {
     let dev = Dev::start("--nodes 3 --cluster-version 9");
-    let mut settings = dev.json("settings --verify-all-writes false");
+    let mut settings = dev.json("settings --verify-all-writes false --range-size 2GiB --range-load 5000");
     assert_eq!(dev.json("upgrade finalize")["version"], 10);
     let after = dev.json("settings");
     settings["epoch"] = after["epoch"].clone();

@@ -15,7 +15,8 @@ or each new figure would have woken the range's replicas.
 
 **No oscillation.** Bytes and load share one potential, the squared distance outside a band, which each move must
 lower. Separate balancers could undo each other. Splits and merges are a factor of four apart. That was not enough for data
-that keeps growing; see [ledgers.md](ledgers.md). [placement-by-load.md](placement-by-load.md) adds unequal machines.
+that keeps growing; see [ledgers.md](ledgers.md). [placement-by-load.md](placement-by-load.md) adds unequal machines,
+and [wide-ranges.md](wide-ranges.md) replaces the limits.
 
 **Filling a new node** by the number of ranges, then correcting for bytes, would copy some data twice, so a joining
 node is filled by bytes once there are any. From 30 to 60 nodes, with ranges of 300 to 1,000 MiB

@@ -51,4 +51,5 @@ Seed 8500364 was a gap that nobody had analysed, in a run without excuses. Its b
 ## Evidence
 
 Each fault has a script and a mutant. The scripts for the split, the slow proof, the dispute and the power cut failed before their fixes, and the other two fail under their mutants.
+24 random orders of copies among splits and merges left no gap and no false sum.
 Five mutants survived my first scripts: hashes of sums had made a slow proof needless, an exception was lifted before its replica died, and a stale replica takes no checkpoint by itself, since its memory grows faster than its journal.

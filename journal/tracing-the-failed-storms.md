@@ -54,7 +54,7 @@ The store's runs of suffixes only ever grow or join, and each key is judged by t
 | build | ordinary | failed | harsh | failed |
 |---|--:|--:|--:|--:|
 | `d20d2209` | 17,000 | 2 | 6,500 | 8 |
-| `a0485f79` | 4,000 | 6 | 4,000 | 2 |
+| `a0485f79` | 6,000 | 6 | 5,500 | 2 |
 
 That is well short of the 50,000 and 20,000 that were the aim, since the machine was shared with builds. No ordinary seed had a dispute or a failed proof without a wrong row. Seven of the harsh failures are in the table above, and pass with the new excuses and operator, but for 72003867, which was not played again after the operator had learnt of holes. The others:
 
@@ -63,5 +63,5 @@ That is well short of the 50,000 and 20,000 that were the aim, since the machine
 | 71004574, `--opted-out` | [The known record from a jump of all clocks](bug-an-attempt-from-a-jump-of-all-clocks-is-not-forgotten.md). |
 | 74008798, `--opted-out` | A disk that was rolled back started at a new address, went on, and halted its ranges when it was found out. **Why it went on was not traced.** |
 | 72006443 | [A gap that is still open](logs-that-outlast-their-rows.md#what-it-costs-and-what-is-left). |
-| 71009049 and six more, on `a0485f79` | A replica that had returned never asked about its attempts again, so its range stood still. That rule was a few minutes old. I traced one, and took the others by their symptoms. |
+| 71009049 and six more, on `a0485f79` | A replica that had returned never asked about its attempts again, so its range stood still. That rule was a few minutes old, and `1e8e6cfb` bounds it. I traced one, and took the others by their symptoms. |
 | 75003432 | The monitor of reads judged a straggler's testimony by the map from before a split of the same turn. The read was sound, and the monitor is unchanged. |

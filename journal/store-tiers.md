@@ -58,6 +58,7 @@ So their p99 is kept in blocks, but **not in bytes, nor in CPU at 490 GB,** sinc
 
 ## How it is tested
 
-A new store has tiers, so all the store's tests of crashes, damage, copies and expiry run in them and prove their seals. Most have too few rows for a merge. So the two random tests each got a variant in which every few drains make a run, and one of those begins in levels. They passed 24 and 15 further seeds. `scripts/upgrade/tiers.py` takes five real nodes up, back, and into tiers under audited load, with moves and kills. Those seeds and that script ran before the pieces were enlarged, and the store's whole suite after.
+A new store has tiers, so all the store's tests of crashes, damage, copies and expiry run in them and prove their seals. Most have too few rows for a merge. So the two random tests each got a variant in which every few drains make a run, and one of those begins in levels. They passed 24 and 15 further seeds. `scripts/upgrade/tiers.py` takes five real nodes up, back, and into tiers under audited load, with moves and kills. Those seeds ran before the pieces were enlarged, and the script and the store's whole suite after.
+With five nodes on two full cores, that script's later stages gave up 48 to 150 of 600 statements. On eight cores none were, but their p99 rose from 20 ms to between 180 and 370. Three nodes without moves had 14 and 30 ms in tiers, and 18 and 16 in levels. The cause was not found.
 
 **Not done.** No cluster ran the peak for ten minutes. Summaries of level 0 still read each table again. Users who delete each ledger row pay as much CPU as before.

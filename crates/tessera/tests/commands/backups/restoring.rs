@@ -65,6 +65,10 @@ fn any_moment_of_a_run_with_faults_is_restored_onto_fewer_nodes_and_onto_more() 
     for (at, nodes) in times.into_iter().flat_map(|at| [(at, 3), (at, 9)]) {
         let restored = Dev::start(&format!("--nodes {nodes} --restore {} --at {at}", place.url));
         assert_restored(&restored.address(), &bank, at);
+        assert!(
+            restored.ranges().iter().any(|range| range["kept"] == true),
+            "the operator's split is forgotten"
+        );
         restored.run("check").succeeds();
         println!("{} rows at {at} are right on {nodes} nodes", bank.cut(at).len());
     }

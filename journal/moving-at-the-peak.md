@@ -76,8 +76,10 @@ Its reports would not do, since they overtake the pieces.
 |---|--:|--:|
 | before | 39, 40 | 5, 7 |
 | after, with the other changes here | 29 | 0 |
+| the same on two cores, beside a build | 44 | 8 |
 
-The records still reached 51 MB. A longer copy beside a dead replica fills them, as the README says.
+**So the story still shows its bug on a slow machine.** The records reached 51 MB in the good run. A slower pass fills them before it ends, which is the README's issue of a long copy
+beside a dead replica. Its cure is to keep such records on disk.
 
 ### Less reading
 
@@ -90,6 +92,30 @@ The records still reached 51 MB. A longer copy beside a dead replica fills them,
 
 A turn forked for 48 messages outside its fullest lane, whether they moved one rider or 64. A message now counts once for each rider that its replica's attempts have lately had. Looking up each attempt
 would have been exact, but costs a miss for each message on the thread that is to be relieved. This was not timed alone.
+
+## The result
+
+Six nodes shared 32 cores, with twelve ranges and 40 million accounts, at 150,000 transfers a second for 10 s. The rows of a run shared a cluster, in this order, and the builds took turns.
+Every audit was clean. In the first pair the cores waited 76 and 165 s for their host, and in the second 11 and 12.
+
+| | `d20d2209` | `bf47d057` |
+|---|---|---|
+| at rest: p50, ms | | 27, 19 |
+| p99 | | 79, 94 |
+| the hottest range is always moving: p50 | | 56, 22 |
+| p99 of its keys | | 115, 61 |
+| given up | | 0, 0 |
+| a move begins every second, until all ranges move: committed | 80,846/s, 97,041/s | 136,395/s, 149,138/s |
+| given up | 621,095, 438,429 | 39,249, 0 |
+| p99 | endless, endless | endless, 183 |
+
+With one range moving the target holds, at 1.45 and 0.65 times the p99 at rest. But that is a poor baseline, taken just after the accounts were opened. **With all ranges moving it is missed.**
+No move ended within its ten seconds, so these rows show the copy and not the joint steps. The newer build also has cheaper riders and the processor's budget.
+
+One `capped-drain` of 1.2 GB took 10.8 s, with a p99 of 6.0 ms against 9.1 at rest.
+
+**The closed loops, the third pair and a copy of 20 GB were not measured.** We had allowed too little time for the audits. The runs were cut off before their last rows, and the folders that they left filled the disk.
+The largest copy under 5,000 transfers a second had 1 GB, on a busy machine. It took 16 s and gave nothing up, and its worst 100 ms had a p99 of 143 ms against 161 before it.
 
 ## A link that cannot carry the writes twice
 

@@ -130,3 +130,20 @@ The last fault rows also had a busy host. In the fourth comparison, at 95,000 a 
 ## Not measured
 
 We did not measure ten minutes of load, splits and merges, deletes, capped disks or an archive in S3. The ninth comparison's rows were not run on a quiet host.
+
+## The failures as the manual had them
+
+These had 600 ranges, and a star marks a busy host. [Later figures](a-cheap-return.md#on-a-quiet-machine) took their place.
+
+These ran at 105,000 transfers a second, which is 70% of the peak. A fault lasts 8 s of a 20 s run. The targets are a p99 of 50, a stall of 100, nothing given up, and catching up within the length of the absence.
+**Every row misses the p99, and no node had caught up when its run ended**, 10 s after the return. Without any fault or move, the p99 on this host was 51\*.
+
+| Row | p99 | Stall | Longest wait | Given up |
+|---|--:|--:|--:|--:|
+| `kill`\* | 93 | 110 | 199 | 0 |
+| `freeze`\* | 92 | 103 | 211 | 0 |
+| `cut-off`\* | 100 | 90 | 198 | 0 |
+| `stalled-disk`\* | 106 | 115 | 569 | 0 |
+| `zone-loss`\* | over 10 s | 485 | over 10 s | **37,094**, around and after the return |
+
+In `hottest`\*, the hottest range's p99 was 90 while it moved and 66 at rest, which **misses** the target of 1.2 times and 2 ms.

@@ -6,5 +6,5 @@
 mod lag;
 mod round;
 
-pub(crate) use self::lag::{Lag, LagGauge};
+pub(crate) use self::lag::{Lag, LagGauge, moving_mean};
 pub(crate) use self::round::RoundGauge;

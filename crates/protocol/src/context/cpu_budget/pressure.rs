@@ -8,6 +8,7 @@ use std::time::Duration;
 use tessera_model::Instant;
 
 use crate::Timing;
+use crate::context::gauges::moving_mean;
 
 /// Of a core. Chores get this much however long transactions wait.
 pub(super) const SHARE_MIN: f64 = 0.1;
@@ -47,8 +48,7 @@ impl Pressure {
         // One pause must not make the node full.
         let (full, elapsed) = (timing.full_wait(), now - last);
         let wait = if self.has_transactions(now) { self.wait().min(full * 2) } else { Duration::ZERO };
-        let weight = elapsed.div_duration_f32(timing.fullness_memory() + elapsed);
-        self.lasting_wait = self.lasting_wait.mul_f32(1.0 - weight) + wait.mul_f32(weight);
+        self.lasting_wait = moving_mean(self.lasting_wait, timing.fullness_memory(), wait, elapsed);
         self.is_full = self.lasting_wait >= if self.is_full { full / 2 } else { full };
     }
 

@@ -47,13 +47,19 @@ impl Lag {
     }
 }
 
+/// A mean that stands for `memory`, with a wait that stands for the time that has `elapsed` since.
+pub(crate) fn moving_mean(mean: Duration, memory: Duration, wait: Duration, elapsed: Duration) -> Duration {
+    // After a long suspension the quotient can be rounded to more than one.
+    let weight = elapsed.div_duration_f32(memory + elapsed).min(1.0);
+    mean.mul_f32(1.0 - weight) + wait.mul_f32(weight)
+}
+
 impl LagGauge {
     /// The oldest packet of this turn has waited so long.
     pub fn note_wait(&mut self, wait: Duration, now: Instant, timing: &Timing) {
         let memory = timing.target_time();
         let elapsed = now - std::mem::replace(&mut self.noted_at, now);
-        let weight = elapsed.div_duration_f32(memory + elapsed);
-        self.mean = self.mean.mul_f32(1.0 - weight) + wait.mul_f32(weight);
+        self.mean = moving_mean(self.mean, memory, wait, elapsed);
         let least_lag = timing.least_lag();
         if now - self.period_start >= least_lag {
             (self.least, self.period_start) = ([wait, self.least[0]], now);
@@ -96,5 +102,14 @@ mod tests {
                 (gauge.lag().at(now).as_millis(), gauge.lag().is_crowded(now))
             });
         assert_eq!(seen, [(0, false), (0, false), (0, false), (0, false), (30, true), (0, true), (0, false)]);
+    }
+
+    #[test]
+    fn a_mean_outlasts_any_suspension() {
+        let (mut random, ms) = (fastrand::Rng::with_seed(1), Duration::from_millis);
+        for _ in 0..100_000 {
+            let elapsed = Duration::from_nanos(random.u64(1 << 46..1 << 56));
+            assert!(moving_mean(ms(1000), ms(5), Duration::ZERO, elapsed) < ms(1));
+        }
     }
 }

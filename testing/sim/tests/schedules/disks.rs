@@ -168,6 +168,34 @@ fn a_notice_that_follows_a_gap_certifies_nothing() {
     }
 }
 
+/// The same, but 1 has noticed the gap, and is steady again while it asks for the stream in vain.
+#[test]
+fn a_notice_of_a_stream_that_is_still_asked_for_certifies_nothing() {
+    for (way, coordinator) in BOTH_WAYS.into_iter().flat_map(|way| [(way, 6), (way, 1)]) {
+        let mut cluster = Script::with(way(plan(&[&[1, 2, 3]])));
+        cluster.commit(6, &["k0"]);
+        cluster.run_for(ms(10));
+        let apart = cluster.cut(&[1], &[3, 7]);
+        let gap = cluster.discard(|parcel| (parcel.from.0, parcel.to.0) == (2, 1));
+        cluster.append(7, &["k0"]);
+        cluster.run_for(ms(100));
+        cluster.lift(gap);
+        let unanswered = cluster.discard_messages(|parcel, message| {
+            parcel.from.0 == 1 && matches!(message, Message::Range(_, ToRange::Subscribe { .. }))
+        });
+        let broken = cluster.count(Event::StreamBroken);
+        cluster.append(6, &["k0.other"]);
+        cluster.run_until(|cluster| cluster.count(Event::StreamBroken) > broken);
+        cluster.run_for(ms(2));
+        cluster.append(coordinator, &["k0"]);
+        cluster.run_for(ms(500));
+        cluster.lift(unanswered);
+        assert_eq!(cluster.read(1, "k0"), "1,2,4,");
+        cluster.lift(apart);
+        cluster.finish();
+    }
+}
+
 /// 2 and 3 have voted for a transfer and applied it, so 1 need not vote again. But its other range has
 /// yet to apply it, and hears from 1 alone, who must not say that it never voted.
 #[test]

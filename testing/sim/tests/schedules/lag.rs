@@ -120,6 +120,20 @@ fn lag_does_not_explain_a_broken_connection() {
     assert!(wait_behind_it(cluster) < ms(50));
 }
 
+/// Its word would stand if it were only quiet. The second range freezes, so that only the first can begin a recovery.
+#[test]
+fn a_reported_lag_does_not_explain_a_broken_connection() {
+    let mut cluster = abandoned_by_the_only_witness(ms(3_600_000));
+    (4..=6).for_each(|machine| cluster.pause(machine, FORGETTING));
+    cluster.run_for(ms(100));
+    assert_eq!(cluster.count(Event::RecoveryStarted), 0);
+    cluster.lift_all();
+    cluster.kill(COORDINATOR);
+    cluster.run_for(ms(50));
+    assert!(cluster.count(Event::RecoveryStarted) > 0);
+    cluster.finish();
+}
+
 #[test]
 fn a_long_queue_of_quiet_adds_takes_no_more_only_if_its_nodes_lag() {
     let refused = [(Duration::ZERO, None), (LAG, Some(ms(10_000))), (LAG * 3, None)].map(|(lag, timeout)| {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tessera_model::{Key, Operation, Value};
 use tessera_protocol::message::Piece;
 use tessera_protocol::report::Event;
-use tessera_sim::{LanePlan, Trace};
+use tessera_sim::{LanePlan, RuleId, Trace};
 
 use super::delegates::watch;
 use super::*;
@@ -60,7 +60,7 @@ fn a_range_that_is_copied_keeps_its_lanes_and_its_forecasts() {
     cluster.finish();
 }
 
-/// `Aside-sent-shares`, `Aside-awaited`, `Aside-fetches`.
+/// `Aside-sent-shares`, `Aside-awaited`.
 #[test]
 fn a_learner_is_sent_no_shares_and_is_not_waited_for_during_a_long_copy() {
     let mut cluster = amid_a_move(|_| {});
@@ -73,7 +73,7 @@ fn a_learner_is_sent_no_shares_and_is_not_waited_for_during_a_long_copy() {
     cluster.finish();
 }
 
-/// `Aside-not-awaited-back`. Its disk takes a second to finish the tables.
+/// `Aside-fetches`. Its disk takes a second to finish the tables.
 #[test]
 fn a_learner_that_has_stood_aside_is_back_before_its_copy_ends() {
     let mut cluster = amid_a_move(|_| {});
@@ -98,6 +98,57 @@ fn a_learner_that_has_stood_aside_is_back_before_its_copy_ends() {
     assert!(cluster.map().range(RangeId(1)).unwrap().replicas().contains(&NodeId(4)));
     assert_eq!(events.map(|event| cluster.count(event)), [before[0], before[1], before[2] + 1]);
     cluster.delay(4, Duration::ZERO);
+    cluster.finish();
+}
+
+fn is_piece(message: &Message, matches: fn(&Piece) -> bool) -> bool {
+    matches!(message, Message::Range(_, ToRange::Piece { piece, .. }) if matches(piece))
+}
+
+/// Writes until the source says that its pass has ended, and returns the rule that holds that word back.
+fn write_until_the_pass_ends(cluster: &mut Script) -> RuleId {
+    let word = cluster.hold_messages(|_, message| is_piece(message, |it| matches!(it, Piece::PassEnded)));
+    for _ in 0..1000 {
+        write(cluster, 1, []);
+        if !cluster.held(word).is_empty() {
+            return word;
+        }
+    }
+    panic!("the pass never ends");
+}
+
+/// `Aside-not-awaited-back`. The learner's tables are not finished for as long as its disk stalls.
+#[test]
+fn a_source_makes_no_end_while_its_learner_finishes_its_tables() {
+    let mut cluster = amid_a_move(|_| {});
+    let ends = watch(&mut cluster, |_, message| is_piece(message, |it| matches!(it, Piece::End(_))));
+    let word = write_until_the_pass_ends(&mut cluster);
+    cluster.stall_bulk(4, ms(1500));
+    cluster.lift(word);
+    write(&mut cluster, 60, []);
+    assert_eq!(ends.get(), 0, "the copy has ended while its learner stood aside");
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    assert!(ends.get() > 0);
+    cluster.finish();
+}
+
+/// `Aside-fetches`. It is back and no longer passive, but the end of its copy is late, and will bring those attempts.
+#[test]
+fn a_learner_that_is_back_asks_for_no_bodies_before_its_copy_ends() {
+    let mut cluster = amid_a_move(|_| {});
+    let asks = watch(&mut cluster, |parcel, message| {
+        parcel.from.0 == 4 && matches!(message, Message::Share(_, ToShare::Ask { body: true, .. }))
+    });
+    let end = cluster.hold_messages(|_, message| is_piece(message, |it| matches!(it, Piece::End(_))));
+    let word = write_until_the_pass_ends(&mut cluster);
+    let shares = cluster.discard_messages(|parcel, message| parcel.to.0 == 4 && pre_accept(message));
+    cluster.lift(word);
+    write(&mut cluster, 40, []);
+    assert!(!cluster.held(end).is_empty() && copied_bytes(&cluster).is_some());
+    assert_eq!(asks.get(), 0, "it has asked for bodies");
+    cluster.lift(shares);
+    cluster.lift(end);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
     cluster.finish();
 }
 

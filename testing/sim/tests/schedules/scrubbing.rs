@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tessera_map::Change;
-use tessera_model::{Key, Operation};
+use tessera_model::{Key, Operation, Value};
 use tessera_protocol::report::Event;
 use tessera_sim::Trace;
 
@@ -43,6 +43,24 @@ fn a_cold_wrong_or_hidden_row_is_repaired_within_the_period() {
         assert_eq!(cluster.count(Event::Outvoted), 1);
         cluster.finish();
     }
+}
+
+/// `W3-one-end`. The ledger lies before the wrong row, and pages from the first key would never reach its end.
+#[test]
+fn a_wrong_row_beyond_a_ledger_that_outruns_the_pages_is_repaired_within_the_period() {
+    let mut cluster = cold();
+    cluster.plant(2, "k0", Some("9,"));
+    (1..=3).for_each(|machine| cluster.delay(machine, ms(60)));
+    let pause = ms(20);
+    let is_repaired = (0..PERIOD.as_millis() / pause.as_millis()).any(|number| {
+        let key = Key::new(format!("a/ledger/{number:06}"));
+        cluster.write(1, vec![], vec![Operation::Put(key, Value::new(vec![7; 32 << 10]))]);
+        cluster.run_for(pause);
+        is_right(&cluster, 2)
+    });
+    assert!(cluster.count(Event::PageCompared) > 0);
+    assert!(is_repaired, "no page has passed the ledger");
+    assert_eq!(cluster.count(Event::Outvoted), 1);
 }
 
 #[test]

@@ -317,3 +317,29 @@ fn two_replicas_that_await_blocks_at_once_fetch_the_bodies_after_all() {
     cluster.commit(1, &["k0"]);
     cluster.finish();
 }
+
+/// `rejoining-renewed-by-old-blocks`. Both fellows offer 3 a run of blocks. It begins with writes that 3 has, and goes on with
+/// writes whose only witness is 1, since 2 has a copy of its rows. So 3 goes from one source to the other, and each begins anew.
+#[test]
+fn blocks_that_bring_nothing_keep_no_replica_from_fetching_bodies() {
+    let mut plan = Plan { backlog_bytes: 0, ..unbundled(plan(&[&[1, 2, 3]])) };
+    plan.limits.chunk_bytes = 128;
+    let mut cluster = Script::with(plan);
+    let apart = cluster.isolate(&[2]);
+    cluster.commit(1, &["k0"]);
+    cluster.run_for(FORGETTING);
+    let unvetted = cluster.withhold(2, &[1, 3], nothing);
+    cluster.lift(apart);
+    cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
+    (0..5).for_each(|number| _ = cluster.commit(1, &[&format!("k0.shared{number}")]));
+    let lost = cluster.withhold(4, &[3], nothing);
+    let missed = Vec::from_iter((0..100).map(|number| format!("k0.missed{number}")));
+    missed.iter().for_each(|key| _ = cluster.append(4, &[key]));
+    cluster.run_for(ms(20));
+    cluster.run_until(|cluster| cluster.count(Event::BlockReplayed) > 20);
+    cluster.lift(lost);
+    cluster.lift(unvetted);
+    cluster.run_for(ms(4000));
+    assert!(missed.iter().all(|key| cluster.stored_value(3, key).is_some()));
+    cluster.finish();
+}

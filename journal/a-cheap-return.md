@@ -57,7 +57,7 @@ The script `a_node_that_returns_is_not_relied_on_while_its_store_lacks_its_last_
 All six nodes also share one disk there, which a fast replay may simply have filled.
 
 The first form could also stop a range for good, in 6 of 3,000 seeds, although 300 had passed. A replica waited for a block that no second witness would ever bear out, since a fellow was second-hand or was waiting too.
-It now stops rejoining a second after its last block. It also asked nothing while any fellow's packets might lie unread, which for a dead fellow is for ever. That rule had shown no gain, and is gone.
+It now stops rejoining a second after the last block [that brought it anything](bug-a-replica-that-returns-replays-the-same-blocks-for-ever.md). It also asked nothing while any fellow's packets might lie unread, which for a dead fellow is for ever. That rule had shown no gain, and is gone.
 
 ## Two voters
 

@@ -290,7 +290,7 @@ fn a_row_that_a_block_has_written_is_not_loaded_until_the_store_has_it() {
     cluster.finish();
 }
 
-/// `rejoining-for-ever`. 2 and 3 have each just replayed a block, and each then misses the bodies of writes that the other has.
+/// 2 and 3 have each just replayed a block, and each then misses the bodies of writes that the other has.
 /// A block with those writes would have only 1 as its witness.
 #[test]
 fn two_replicas_that_await_blocks_at_once_fetch_the_bodies_after_all() {
@@ -318,7 +318,8 @@ fn two_replicas_that_await_blocks_at_once_fetch_the_bodies_after_all() {
     cluster.finish();
 }
 
-/// `rejoining-renewed-by-old-blocks`. Both fellows offer 3 a run of blocks. It begins with writes that 3 has, and goes on with
+/// `rejoining-for-ever`, `rejoining-renewed-by-old-blocks`.
+/// Both fellows offer 3 a run of blocks. It begins with writes that 3 has, and goes on with
 /// writes whose only witness is 1, since 2 has a copy of its rows. So 3 goes from one source to the other, and each begins anew.
 #[test]
 fn blocks_that_bring_nothing_keep_no_replica_from_fetching_bodies() {

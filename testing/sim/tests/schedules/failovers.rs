@@ -332,7 +332,7 @@ fn blocks_that_bring_nothing_keep_no_replica_from_fetching_bodies() {
     let unvetted = cluster.withhold(2, &[1, 3], nothing);
     cluster.lift(apart);
     cluster.run_until(|cluster| cluster.count(Event::CopyInstalled) > 0);
-    (0..5).for_each(|number| _ = cluster.commit(1, &[&format!("k0.shared{number}")]));
+    (0..5).for_each(|number| cluster.commit(1, &[&format!("k0.shared{number}")]));
     let lost = cluster.withhold(4, &[3], nothing);
     let missed = Vec::from_iter((0..100).map(|number| format!("k0.missed{number}")));
     missed.iter().for_each(|key| _ = cluster.append(4, &[key]));

@@ -133,7 +133,7 @@ shift whenever the protocol changes.
 | bug-forgot-apart | a straggler forgets a block before it has reached the block's basis | `survivors_that_have_restarted_help_each_other` and 1 more |  |  |
 | bug-blocks-kept | a straggler forgets no block until it has caught up | `one_of_two_stragglers_forgets_as_it_replays` |  |  |
 | bug-blocks-hoarded | a straggler replays blocks that it may not forget, whatever memory they take | `a_straggler_that_may_forget_nothing_takes_a_copy` |  |  |
-| bug-stale-block | any block answers the request under way | `a_block_answers_only_the_request_that_asked_for_it` |  |  |
+| bug-stale-block | any block answers the request under way | `a_block_that_an_earlier_incarnation_asked_for_is_not_replayed` |  |  |
 | bug-unfilled | an unfilled replica goes on forgetting | `a_replica_that_is_unfilled_keeps_what_it_has_applied` |  |  |
 | bug-scan | a scan is not shown its transaction's own writes | `appends_and_scans_in_turn_see_each_other` |  |  |
 | bug-scanned-elsewhere | a slow replica goes on with scans that another has answered | `scans_that_others_have_answered_do_not_pile_up_on_a_slow_replica` |  |  |

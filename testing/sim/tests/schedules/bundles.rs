@@ -334,7 +334,6 @@ fn a_debit_is_not_declined_for_the_sake_of_one_that_fails_in_the_other_range() {
     cluster.finish();
 }
 
-/// `B6-replay-not-chained`.
 #[test]
 fn a_straggler_replays_every_delta_of_a_bundle() {
     let mut cluster = opened(Plan { backlog_bytes: 1 << 20, ..plan(&[&[1, 2, 3]]) });

@@ -213,7 +213,12 @@ fn a_node_that_returns_is_not_relied_on_while_its_store_lacks_its_last_block() {
     bank.pay(50);
     bank.cluster.stall_store(5, ms(2000));
     bank.shunned.clear();
-    assert_within(bank.pay(2500), 50);
+    for _ in 0..19 {
+        assert_within(bank.pay(100), 50);
+        assert!(bank.cluster.report(5).behind);
+    }
+    assert_within(bank.pay(600), 50);
+    assert!(!bank.cluster.report(5).behind);
     assert_eq!(bank.cluster.count(Event::VoteRefused), 0);
     bank.finish();
 }

@@ -154,6 +154,34 @@ fn a_block_answers_only_the_request_that_asked_for_it() {
     cluster.finish();
 }
 
+/// `bug-stale-block`. The same, but the source stalls before the first block arrives, since 3 asks for the second at once.
+#[test]
+fn a_block_that_an_earlier_incarnation_asked_for_is_not_replayed() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.limits.chunk_bytes = 1;
+    let mut cluster = Script::with(plan);
+    let absence = cluster.isolate(&[3]);
+    cluster.commit(1, &["k0"]);
+    cluster.commit(1, &["k0.1"]);
+    cluster.run_for(FORGETTING);
+    cluster.lift(absence);
+    cluster.crash(2);
+    let first =
+        cluster.hold_messages(|_, message| matches!(message, Message::Range(_, ToRange::Block(_, Some(_)))));
+    cluster.run_until(|cluster| !cluster.held(first).is_empty());
+    // Without 2, the next incarnation takes a second to ask.
+    cluster.stall_bulk(1, ms(1500));
+    cluster.stall_journal(3, ms(20));
+    cluster.lift(first);
+    cluster.run_for(ms(5));
+    assert_eq!(cluster.count(Event::BlockReplayed), 1);
+    restart(&mut cluster, &[3]);
+    assert_eq!(cluster.stored_value(3, "k0"), None);
+    cluster.run_for(FORGETTING);
+    assert_eq!(cluster.stored_value(3, "k0").as_deref(), Some("1,"));
+    cluster.finish();
+}
+
 /// 3 misses X, of a generation that is then retired, and 1 misses Y, of the next. If 3 forgot Y, it
 /// could hand it on only by a copy, which it is unfit to give until 1 has given it one.
 #[test]

@@ -143,6 +143,42 @@ The nodes' own code took 58 to 62% of the cores, their kernel time 7%, the load 
 opposite: packets cost nothing (0.03 to 0.07 a transfer), and all nodes are alike. A request waits for 12 to 16 turns of a `core` thread that is 88% busy, and the two state
 machines' threads are two thirds of the CPU. The nodes differ only in their inboxes. The work here is to give `core` less to do, and to need fewer turns.
 
+## Six nodes with wide ranges
+
+This is `peak` with 16 ranges, one of which is always moving, for 12 s. [The comparison](wide-ranges-measured.md) has the conditions and the clients' figures. A star marks a busy host.
+
+| | 0.9.0 | `7a4430f5` |
+|---|--:|--:|
+| **stage or wait, mean ms** | | |
+| inbox | 17.5\*, 11.4\*, 0.8 | 1.5\*, 0.6, 0.5 |
+| quorum | 42.1\*, 25.0\*, 6.6 | 12.8\*, 5.8, 5.4 |
+| last vote | 4.8\*, 3.2\*, 1.2 | 1.6\*, 1.2, 1.0 |
+| second round | 25.1\*, 14.3\*, 2.1 | 5.7\*, 1.6, 1.3 |
+| parts | 16.7\*, 13.2\*, 4.3 | 8.9\*, 3.7, 3.3 |
+| answer | 2.3\*, 1.8\*, 0.5 | 1.3\*, 0.5, 0.5 |
+| whole request | 109\*, 69.2\*, 15.6 | 31.9\*, 13.5, 12.0 |
+| one turn | 3.8\*, 2.7\*, 1.1 | 2.2\*, 0.9, 0.8 |
+| one hop | 6.7\*, 4.7\*, 1.9 | 3.6\*, 1.5, 1.3 |
+| one sync | 30.6\*, 11.5\*, 3.2 | 5.8\*, 3.0, 2.9 |
+| **threads, µs an answer** | | |
+| `lane` | 39\*, 40\*, 43 | 40\*, 42, 44 |
+| `core` | 30\*, 30\*, 35 | 28\*, 33, 34 |
+| `peers` | 5.4\*, 6.8\*, 12.0 | 8.4\*, 12.9, 13.8 |
+| clients | 9.8\*, 9.8\*, 10.7 | 10.6\*, 11.1, 11.4 |
+| `store-write` | 8.3\*, 8.9\*, 9.0 | 10.0\*, 9.4, 9.5 |
+| `store-flush` | 8.9\*, 7.8\*, 8.0 | 8.3\*, 7.0, 7.9 |
+| `store-load` | 4.1\*, 4.8\*, 6.2 | 5.1\*, 6.6, 6.7 |
+| **% of the cores** | | |
+| nodes, in their own code | 46\*, 49\*, 56 | 48\*, 55, 57 |
+| nodes, in the kernel | 5\*, 7\*, 10 | 8\*, 11, 12 |
+| kept back by the host | 2\*, 4\*, 0 | 10\*, 0, 0 |
+| idle, also for the disk | 42\*, 38\*, 30 | 32\*, 30, 27 |
+| packets an answer | 0.04\*, 0.06\*, 0.18 | 0.08\*, 0.21, 0.23 |
+
+Against 600 ranges, a turn takes a third of the time, and so does a request. It still waits for about 15 turns of a `core` thread that is 82 to 84% busy, while over a quarter of the cores are idle.
+The lanes take a quarter less, but `core` hardly less, and there are at least three times the packets. So a transfer at this rate costs as much CPU as before: the gain went into shorter turns.
+One sync is now a quarter of a request's time.
+
 ## Wrong guesses
 
 We expected founding and the first connections to be the trouble, as on 249 servers. Founding took 1.8 s, and opening 40 million accounts 4 s. The nodes did warn of

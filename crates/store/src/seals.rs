@@ -168,10 +168,16 @@ impl Seals {
             .for_each(|family| state.families[family as usize].unseal(&family.bounds(span)));
     }
 
-    /// Takes the rows of the broken stretches as right, within a span or a listing, and with the writes up to this batch.
-    pub fn reseal(&self, span: &Span, position: Position) {
+    /// No stretch is seeded until this batch is drained.
+    pub fn seed_nothing_before(&self, position: Position) {
         let mut state = self.state.lock();
-        (state.has_changed, state.unsettled_until) = (true, state.unsettled_until.max(position));
+        state.unsettled_until = state.unsettled_until.max(position);
+    }
+
+    /// Takes the rows of the broken stretches as right, within a span or a listing. Call [`Self::seed_nothing_before`] first.
+    pub fn reseal(&self, span: &Span) {
+        let mut state = self.state.lock();
+        state.has_changed = true;
         for (family, keys) in bounds_of(span) {
             let stretches = &mut state.families[family as usize];
             for index in stretches.overlapping(&keys).rev() {

@@ -270,6 +270,10 @@ impl Dev {
         self.revived.push(self.start_again(name));
     }
 
+    pub fn have_all_revived_logged(&self, words: &str) -> bool {
+        self.revived.iter().all(|process| process.stderr().contains(words))
+    }
+
     pub fn stop_last_revived(&mut self) {
         self.revived.pop().expect("a node was started again").stop();
     }

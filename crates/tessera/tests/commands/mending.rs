@@ -159,9 +159,9 @@ fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
     await_halt(&dev);
     if is_kept_first {
         eventually("n2 is kept", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
-        eventually("n1 knows", || {
-            dev.run("range resume 1 --keep n1").stderr.contains("outvoted").then_some(())
-        });
+        // Until then n1 could be kept too.
+        eventually("n1 knows", || dev.have_all_revived_logged("a replica has a wrong row").then_some(()));
+        dev.refuses("range resume 1 --keep n1", 4, "outvoted");
         dev.run("range mend 1 --apply").succeeds();
     } else {
         dev.run("range mend 1 --apply").succeeds();

@@ -53,7 +53,7 @@ Six nodes on 32 cores had 16 ranges, four million accounts and 105,000 Zipf tran
 
 Leaving rows to the store made a replica's execution wait for its store, which it never had. A replay keeps that store as busy as it can be. A replica that had applied its last block therefore counted as current and prompt, and executed nothing.
 Its node relied on its parts, it was chosen as a delegate, and it refused votes because its queues were long. Now it goes on rejoining until its store has the block.
-The script `a_node_that_returns_is_not_relied_on_while_its_store_lacks_its_last_block` stalls the store at that moment. **That this was the cause of the real collapses is an inference, and the cure was not timed on that machine.**
+The script `a_node_that_returns_is_not_relied_on_while_its_store_lacks_its_last_block` stalls the store at that moment. **That this was the cause of the real collapses is an inference, and [one of 18 later returns still collapsed](wide-ranges-measured.md#failures-at-105000-transfers-a-second).**
 All six nodes also share one disk there, which a fast replay may simply have filled.
 
 The first form could also stop a range for good, in 6 of 3,000 seeds, although 300 had passed. A replica waited for a block that no second witness would ever bear out, since a fellow was second-hand or was waiting too.

@@ -70,3 +70,27 @@ It had 4,096 clients, and ranges moved as at the peak. Nothing was refused or gi
 - [Where the time goes](where-the-time-goes.md#six-nodes-with-wide-ranges) has the peak's stages and threads.
 
 We did not measure rows of 60 s, `closed-at-rest`, `across`, `merchant`, `payer`, `reads`, `statements` or `one-client`.
+
+## Failures at 105,000 transfers a second
+
+Four of nine returns from a lost zone, a cut-off or a stalled disk [had collapsed](a-cheap-return.md#on-a-quiet-machine), and the cure had been seen only in the simulator. So `8ffb221a` ran six times on a machine of the same kind,
+at the same size: 16 ranges, **four million accounts**, and a fault of 6.8 s in 17. Release 0.9.0 was not run. A run's rows shared a cluster, and the last was `kill` and `freeze` in turn.
+
+    scripts/benchmark --reuse --accounts 4000000 --seconds 17 zone-loss@105000 cut-off@105000 stalled-disk@105000 kill@105000
+
+All 24 audits were clean. The cores waited 4, 25, 4, 88, 2 and 1 s for the host's. *Never* means not within 8 s, under load.
+
+| | p99, ms | longest stall, ms | current after, s | given up |
+|---|---|---|---|---|
+| zone loss | **endless**, 84, 89, 93, 65, 61 | **905**, 30, 35, 29, 34, 24 | never, never, 6.9, never, 5.5, 5.7 | **120,250** in the first run |
+| cut-off | 207, 53, 53, 70, 35, 38 | 111, 23, 24, 25, 19, 22 | 7.0, 4.7, 6.9, 5.1, 4.4, 4.4 | none |
+| stalled disk | 213, 62, 54, 82, 45, 44 | 112, 21, 22, 34, 20, 36 | 3.5, 4.7, 5.4, 6.9, 3.4, 3.1 | none |
+| kill (runs 1, 3, 5) | 103, 55, 42 | 69, 27, 25 | 7.9, 6.6, 5.4 | none |
+| freeze (runs 2, 4, 6) | 90, 45, 41 | 82, 18, 37 | 5.5, 5.1, 3.0 | none |
+| **target** | 50, met in 7 of 24 | 100, met in 21 | 6.8, met in 16 | none, met in 23 |
+
+**The collapse is rarer, and is not cured.** One of those 18 returns collapsed, on a quiet host. The zone came back at 8.5 s. The worst p99 of each second was 38 to 99 ms until 14 s, and then endless until the load ended.
+There were 207,241 refusals. Over that row two of the survivors refused 11,038 votes, called off 1,907 delegations and began 716 recoveries. The only warnings were nine reset connections, and the cores waited for the disk under 1% of the time.
+The cause is not known. The later rows of that run shared its cluster and were the worst of their kinds, so they may show its after-effects. The order of rows also differs from the earlier runs, where these three came last.
+
+Failures were not measured with 40 million accounts, or at 150,000 a second.

@@ -17,4 +17,5 @@ They shared their cores and disk with other tests, and four failed.
 - **Three were a race in the test,** all during one stall of the disk. It asked whether the loser had heard of the operator's choice by trying to keep the loser too. That succeeded,
   each replica outvoted the other, and the range stayed down. The test now waits for the loser's log line, and then demands the refusal at the first try.
   Nobody else has checked that change. An operator who keeps two different replicas within such a moment would stop the range too.
-- In one, `range mend` never listed exactly one flawed replica. That is not traced.
+- **One was a race in its staging,** which comes about once in 50 runs. The damaged replica restarted before its fellow had heard of the dispute, and so took a patch from it. That is
+  sound, but leaves nothing to mend. The test now sees that by the replica's counter, and stages the fault anew.

@@ -390,3 +390,12 @@ fn a_panic_in_a_node_s_log_fails_its_test() {
     let mut log = fs::File::options().append(true).open(dev.text("n2", "log")).unwrap();
     log.write_all(b"thread 'core' panicked\n").unwrap();
 }
+
+/// How often the node has counted that event, or 0 if it does not answer.
+pub fn counter(node: &Value, event: &str) -> u64 {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut admin = tessera_client::admin(node["addr"].as_str().unwrap(), None).unwrap();
+        let report = admin.report(tessera_api::pb::ReportRequest::default()).await;
+        report.ok().and_then(|report| report.get_ref().counters.get(event).copied()).unwrap_or(0)
+    })
+}

@@ -10,7 +10,7 @@ use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit
 use tessera_store::Store;
 
 use crate::check::{store_of, tamper};
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, counter, eventually};
 
 /// Changes a row behind a node's back, and leaves its version and its seal as they were.
 fn corrupt(dev: &mut Dev, name: &str, key: &str, value: Option<&str>) {
@@ -130,13 +130,15 @@ fn a_mend_that_deletes_a_row_needs_force() {
     assert_eq!(["get carol", "get dave"].map(|line| dev.run(line).code), [Some(7); 2]);
 }
 
+fn page(row: u64) -> String {
+    let mut random = fastrand::Rng::with_seed(row);
+    String::from_iter((0..100_000).map(|_| random.alphanumeric()))
+}
+
 /// n1 has a wrong balance under a matching seal. The proof that n2 begins in the dispute meets its bad block.
-fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
+/// `None` if n2 restarts before n1 has heard of the dispute. It then takes a patch from n1, and nothing is left to mend.
+fn halt_with_a_bad_block() -> Option<Dev> {
     let mut dev = bank();
-    let page = |row: u64| {
-        let mut random = fastrand::Rng::with_seed(row);
-        String::from_iter((0..100_000).map(|_| random.alphanumeric()))
-    };
     (0..10).for_each(|row| _ = dev.run(&format!("put f/{row} {}", page(row))).succeeds());
     tamper(&mut dev, "n1", "alice", Some("900"));
     await_all(&dev);
@@ -153,7 +155,15 @@ fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
     File::options().write(true).open(table).unwrap().write_all_at(b"!", 450_000).unwrap();
     dev.spawn(["txn", "add alice -1"]).wait();
     await_halt(&dev);
+    let has_hole = eventually("the bad block is found", || {
+        let is_listed = dev.run("range mend 1").stdout.contains("n2: ");
+        (is_listed || counter(&dev.node("n2"), "lost_rows_replaced") > 0).then_some(is_listed)
+    });
+    has_hole.then_some(dev)
+}
 
+fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
+    let dev = (0..5).find_map(|_| halt_with_a_bad_block()).expect("the hole was patched each time");
     let replicas = listed(&dev, 1);
     assert_eq!((&replicas[0]["node"], &replicas[0]["unmended"]), (&json!("n2"), &json!([])));
     await_halt(&dev);

@@ -21,14 +21,6 @@ fn assert_restored(address: &str, bank: &Bank, at: u64) {
     assert_conserved(&rows_of(address));
 }
 
-fn bundles(node: &serde_json::Value) -> u64 {
-    Runtime::new().unwrap().block_on(async {
-        let mut admin = tessera_client::admin(node["addr"].as_str().unwrap(), None).unwrap();
-        let report = admin.report(tessera_api::pb::ReportRequest::default()).await;
-        report.ok().and_then(|report| report.get_ref().counters.get("bundle").copied()).unwrap_or(0)
-    })
-}
-
 /// `RESTORED_MOMENTS=20` makes the run longer.
 #[test]
 fn any_moment_of_a_run_with_faults_is_restored_onto_fewer_nodes_and_onto_more() {
@@ -57,7 +49,7 @@ fn any_moment_of_a_run_with_faults_is_restored_onto_fewer_nodes_and_onto_more() 
     }
     let last = back_up(&dev, &bank, "now");
     bank.close();
-    assert!(dev.nodes().iter().any(|node| bundles(node) > 0));
+    assert!(dev.nodes().iter().any(|node| crate::harness::counter(node, "bundle") > 0));
     drop(revived);
     dev.stop();
 

@@ -19,3 +19,5 @@ They shared their cores and disk with other tests, and four failed.
   Nobody else has checked that change. An operator who keeps two different replicas within such a moment would stop the range too.
 - **One was a race in its staging,** which comes about once in 50 runs. The damaged replica restarted before its fellow had heard of the dispute, and so took a patch from it. That is
   sound, but leaves nothing to mend. The test now sees that by the replica's counter, and stages the fault anew.
+
+Of 120 runs after that, one tried to keep the mended replica before it had halted again after its restart. Both forms of the test now wait for that, and still use no force.

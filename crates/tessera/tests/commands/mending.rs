@@ -167,15 +167,18 @@ fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
     let replicas = listed(&dev, 1);
     assert_eq!((&replicas[0]["node"], &replicas[0]["unmended"]), (&json!("n2"), &json!([])));
     await_halt(&dev);
+    // It has restarted, and so may halt later than n1.
+    let keep =
+        || eventually("n2 is kept", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
     if is_kept_first {
-        eventually("n2 is kept", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
+        keep();
         // Until then n1 could be kept too.
         eventually("n1 knows", || dev.have_all_revived_logged("a replica has a wrong row").then_some(()));
         dev.refuses("range resume 1 --keep n1", 4, "outvoted");
         dev.run("range mend 1 --apply").succeeds();
     } else {
         dev.run("range mend 1 --apply").succeeds();
-        dev.run("range resume 1 --keep n2").succeeds();
+        keep();
     }
     assert_pays(&dev, ["89", "50", "10"]);
     assert!((0..10).all(|row| dev.run(&format!("get f/{row}")).succeeds() == page(row)));

@@ -61,3 +61,8 @@ So the aim, that nothing is given up, is met only with few ranges and an absence
 - We first took the collapse with 12 ranges for one of replay. No block had been replayed: `tessera dev` gives nodes that share cores a backlog of 8 MiB, so they took copies. All runs above use `tessera serve`.
 - We expected serving blocks to be what fills the survivors. It was 2 to 4% of a core by its estimate. They were short because the returned nodes took their fair share of the same cores.
 - A range counts as able to do without a replica if the others answer. But in an overload a survivor can fall behind while the third replica still replays, and its blocks then go only at their floor. That is still so.
+
+## A change that is kept as a patch
+
+A replica that answers but is behind still counts as able to spare another's catching up. [This patch](cpu-budget-beside-a-straggler.patch) ends that. It was left out because one storm stuck for good with it.
+That may have been [the stall of a returning replica](bug-a-replica-that-returns-replays-the-same-blocks-for-ever.md), which has since been fixed, but the storm was not played again.

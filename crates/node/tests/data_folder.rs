@@ -466,6 +466,11 @@ async fn a_node_whose_indexes_have_used_up_their_memory_says_so_in_the_map_until
     let settings = Settings { autopilot: tessera_map::Autopilot::ON, ..Settings::default() };
     let mut cluster = Cluster::found_under(settings, Limits::default()).await;
     let usual = cluster.options[2].resources.store.clone();
+    // Without a row it would have no table, and so no index.
+    let last = cluster.nodes[2].0.clone();
+    let range = last.map().borrow().as_ref().unwrap().range_of(b"key").id;
+    let has_applied = |it: &tessera_protocol::report::RangeReport| it.range == range && it.applied > 0;
+    eventually(async || last.report().await.ranges.iter().any(has_applied).then_some(())).await;
     for (store, lacks_memory) in
         [(tessera_store::Options { index_bytes: 100, cache_bytes: 0, ..usual.clone() }, true), (usual, false)]
     {

@@ -276,7 +276,7 @@ impl Run {
         Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 
-    /// Flips a bit in the first block of a table of rows, once the journal is no longer needed.
+    /// Flips a bit in the first block of a table of rows, once the journal is no longer needed, and starts again.
     fn damage(&mut self) {
         self.store().flush().unwrap();
         self.store().release(self.store().applied_position().next()).unwrap();
@@ -287,10 +287,23 @@ impl Run {
         let mut tables = db.live_files().unwrap();
         tables
             .retain(|table| table.column_family_name != "default" && table.num_entries > table.num_deletions);
-        if let Some(table) = self.random.choice(tables).map(|table| rows.join(&table.name[1..])) {
-            let mut bytes = fs::read(&table).unwrap();
-            bytes[5] ^= 1;
-            fs::write(table, bytes).unwrap();
+        drop(db);
+        let Some(table) = self.random.choice(tables).map(|table| rows.join(&table.name[1..])) else {
+            return self.start();
+        };
+        let sound = fs::read(&table).unwrap();
+        let mut damaged = sound.clone();
+        damaged[5] ^= 1;
+        fs::write(&table, &damaged).unwrap();
+        self.start();
+        // A start need not read a block whose rows are all gone. Later work would rightly report it, at any step.
+        let is_unmet = || fs::read(&table).is_ok_and(|bytes| bytes == damaged);
+        if is_unmet() {
+            self.store = None;
+            if is_unmet() {
+                fs::write(&table, sound).unwrap();
+            }
+            self.start();
         }
     }
 }
@@ -358,7 +371,6 @@ fn play(mut run: Run, tiers_begin_at: usize) {
             run.start();
         } else if kind == 6 {
             run.damage();
-            run.start();
         }
     }
     assert_all_hold(run.store());

@@ -48,9 +48,8 @@ fn a_coordinator_allows_for_a_slow_network_although_no_attempt_takes_the_fast_pa
     assert!(report.totals.iter().all(|waits| waits.failed_percent == 0.0), "{report}");
 }
 
-/// A known bug. The ranking gives the dead replica's range to a coordinator that is slow to learn how long rounds take.
+/// The ranking gives the dead replica's range to a coordinator that has yet to learn how long rounds take.
 #[test]
-#[should_panic(expected = "calls fail")]
 fn a_preferred_coordinator_allows_for_a_slow_network_as_soon() {
     let report = run_ranked(FAR_WITH_A_DEAD_REPLICA);
     assert!(report.totals.iter().all(|waits| waits.failed_percent == 0.0), "calls fail: {report}");

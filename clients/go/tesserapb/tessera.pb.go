@@ -1469,6 +1469,302 @@ func (x *Failure) GetMessage() string {
 	return ""
 }
 
+type OpenSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes      [][]byte               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	LifetimeMs    uint32                 `protobuf:"varint,2,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotRequest) Reset() {
+	*x = OpenSnapshotRequest{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotRequest) ProtoMessage() {}
+
+func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OpenSnapshotRequest) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *OpenSnapshotRequest) GetLifetimeMs() uint32 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+type OpenSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      []byte                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	AtUnixNs      uint64                 `protobuf:"varint,2,opt,name=at_unix_ns,json=atUnixNs,proto3" json:"at_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotResponse) Reset() {
+	*x = OpenSnapshotResponse{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotResponse) ProtoMessage() {}
+
+func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *OpenSnapshotResponse) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *OpenSnapshotResponse) GetAtUnixNs() uint64 {
+	if x != nil {
+		return x.AtUnixNs
+	}
+	return 0
+}
+
+type ReadSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      []byte                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Scan          *Scan                  `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	Suffix        []byte                 `protobuf:"bytes,3,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSnapshotRequest) Reset() {
+	*x = ReadSnapshotRequest{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSnapshotRequest) ProtoMessage() {}
+
+func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReadSnapshotRequest) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *ReadSnapshotRequest) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *ReadSnapshotRequest) GetSuffix() []byte {
+	if x != nil {
+		return x.Suffix
+	}
+	return nil
+}
+
+type ReadSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Rest          *Scan                  `protobuf:"bytes,2,opt,name=rest,proto3" json:"rest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSnapshotResponse) Reset() {
+	*x = ReadSnapshotResponse{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSnapshotResponse) ProtoMessage() {}
+
+func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadSnapshotResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadSnapshotResponse) GetRest() *Scan {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+type CloseSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      []byte                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSnapshotRequest) Reset() {
+	*x = CloseSnapshotRequest{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSnapshotRequest) ProtoMessage() {}
+
+func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CloseSnapshotRequest) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type CloseSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSnapshotResponse) Reset() {
+	*x = CloseSnapshotResponse{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSnapshotResponse) ProtoMessage() {}
+
+func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{26}
+}
+
 type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -1482,7 +1778,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1790,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1803,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{21}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowRequest) GetAfter() string {
@@ -1557,7 +1853,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1865,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1878,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{22}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -1626,7 +1922,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1934,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1947,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{23}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FeedTransaction) GetCursor() string {
@@ -1699,7 +1995,7 @@ type FeedWrite struct {
 
 func (x *FeedWrite) Reset() {
 	*x = FeedWrite{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +2007,7 @@ func (x *FeedWrite) String() string {
 func (*FeedWrite) ProtoMessage() {}
 
 func (x *FeedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +2020,7 @@ func (x *FeedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedWrite.ProtoReflect.Descriptor instead.
 func (*FeedWrite) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{24}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FeedWrite) GetKey() []byte {
@@ -1832,7 +2128,25 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\x06result\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8f\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"R\n" +
+	"\x13OpenSnapshotRequest\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1f\n" +
+	"\vlifetime_ms\x18\x02 \x01(\rR\n" +
+	"lifetimeMs\"P\n" +
+	"\x14OpenSnapshotResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x1c\n" +
+	"\n" +
+	"at_unix_ns\x18\x02 \x01(\x04R\batUnixNs\"o\n" +
+	"\x13ReadSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12$\n" +
+	"\x04scan\x18\x02 \x01(\v2\x10.tessera.v1.ScanR\x04scan\x12\x16\n" +
+	"\x06suffix\x18\x03 \x01(\fR\x06suffix\"i\n" +
+	"\x14ReadSnapshotResponse\x12+\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.tessera.v1.EntryR\aentries\x12$\n" +
+	"\x04rest\x18\x02 \x01(\v2\x10.tessera.v1.ScanR\x04rest\"2\n" +
+	"\x14CloseSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
+	"\x15CloseSnapshotResponse\"\x8f\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
 	"\rsince_unix_ns\x18\x02 \x01(\x04R\vsinceUnixNs\x12\x1a\n" +
@@ -1865,7 +2179,11 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\bTransact\x12\x1b.tessera.v1.TransactRequest\x1a\x1c.tessera.v1.TransactResponse\x12K\n" +
 	"\n" +
 	"GetOutcome\x12\x1d.tessera.v1.GetOutcomeRequest\x1a\x1e.tessera.v1.GetOutcomeResponse\x12I\n" +
-	"\x0eTransactStream\x12\x18.tessera.v1.RequestBatch\x1a\x19.tessera.v1.ResponseBatch(\x010\x012D\n" +
+	"\x0eTransactStream\x12\x18.tessera.v1.RequestBatch\x1a\x19.tessera.v1.ResponseBatch(\x010\x012\xef\x01\n" +
+	"\tSnapshots\x12I\n" +
+	"\x04Open\x12\x1f.tessera.v1.OpenSnapshotRequest\x1a .tessera.v1.OpenSnapshotResponse\x12I\n" +
+	"\x04Read\x12\x1f.tessera.v1.ReadSnapshotRequest\x1a .tessera.v1.ReadSnapshotResponse\x12L\n" +
+	"\x05Close\x12 .tessera.v1.CloseSnapshotRequest\x1a!.tessera.v1.CloseSnapshotResponse2D\n" +
 	"\x04Feed\x12<\n" +
 	"\x06Follow\x12\x19.tessera.v1.FollowRequest\x1a\x15.tessera.v1.FeedBatch0\x01B@\n" +
 	"\n" +
@@ -1884,34 +2202,40 @@ func file_tessera_v1_tessera_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_tessera_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessera_v1_tessera_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tessera_v1_tessera_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tessera_v1_tessera_proto_goTypes = []any{
-	(Verdict)(0),               // 0: tessera.v1.Verdict
-	(*RequestId)(nil),          // 1: tessera.v1.RequestId
-	(*TransactRequest)(nil),    // 2: tessera.v1.TransactRequest
-	(*Guard)(nil),              // 3: tessera.v1.Guard
-	(*Operation)(nil),          // 4: tessera.v1.Operation
-	(*Get)(nil),                // 5: tessera.v1.Get
-	(*Put)(nil),                // 6: tessera.v1.Put
-	(*Delete)(nil),             // 7: tessera.v1.Delete
-	(*Add)(nil),                // 8: tessera.v1.Add
-	(*Append)(nil),             // 9: tessera.v1.Append
-	(*Scan)(nil),               // 10: tessera.v1.Scan
-	(*Outcome)(nil),            // 11: tessera.v1.Outcome
-	(*TransactResponse)(nil),   // 12: tessera.v1.TransactResponse
-	(*OperationResult)(nil),    // 13: tessera.v1.OperationResult
-	(*Entry)(nil),              // 14: tessera.v1.Entry
-	(*GetOutcomeRequest)(nil),  // 15: tessera.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil), // 16: tessera.v1.GetOutcomeResponse
-	(*RequestBatch)(nil),       // 17: tessera.v1.RequestBatch
-	(*TaggedRequest)(nil),      // 18: tessera.v1.TaggedRequest
-	(*ResponseBatch)(nil),      // 19: tessera.v1.ResponseBatch
-	(*TaggedResponse)(nil),     // 20: tessera.v1.TaggedResponse
-	(*Failure)(nil),            // 21: tessera.v1.Failure
-	(*FollowRequest)(nil),      // 22: tessera.v1.FollowRequest
-	(*FeedBatch)(nil),          // 23: tessera.v1.FeedBatch
-	(*FeedTransaction)(nil),    // 24: tessera.v1.FeedTransaction
-	(*FeedWrite)(nil),          // 25: tessera.v1.FeedWrite
+	(Verdict)(0),                  // 0: tessera.v1.Verdict
+	(*RequestId)(nil),             // 1: tessera.v1.RequestId
+	(*TransactRequest)(nil),       // 2: tessera.v1.TransactRequest
+	(*Guard)(nil),                 // 3: tessera.v1.Guard
+	(*Operation)(nil),             // 4: tessera.v1.Operation
+	(*Get)(nil),                   // 5: tessera.v1.Get
+	(*Put)(nil),                   // 6: tessera.v1.Put
+	(*Delete)(nil),                // 7: tessera.v1.Delete
+	(*Add)(nil),                   // 8: tessera.v1.Add
+	(*Append)(nil),                // 9: tessera.v1.Append
+	(*Scan)(nil),                  // 10: tessera.v1.Scan
+	(*Outcome)(nil),               // 11: tessera.v1.Outcome
+	(*TransactResponse)(nil),      // 12: tessera.v1.TransactResponse
+	(*OperationResult)(nil),       // 13: tessera.v1.OperationResult
+	(*Entry)(nil),                 // 14: tessera.v1.Entry
+	(*GetOutcomeRequest)(nil),     // 15: tessera.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),    // 16: tessera.v1.GetOutcomeResponse
+	(*RequestBatch)(nil),          // 17: tessera.v1.RequestBatch
+	(*TaggedRequest)(nil),         // 18: tessera.v1.TaggedRequest
+	(*ResponseBatch)(nil),         // 19: tessera.v1.ResponseBatch
+	(*TaggedResponse)(nil),        // 20: tessera.v1.TaggedResponse
+	(*Failure)(nil),               // 21: tessera.v1.Failure
+	(*OpenSnapshotRequest)(nil),   // 22: tessera.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),  // 23: tessera.v1.OpenSnapshotResponse
+	(*ReadSnapshotRequest)(nil),   // 24: tessera.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),  // 25: tessera.v1.ReadSnapshotResponse
+	(*CloseSnapshotRequest)(nil),  // 26: tessera.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil), // 27: tessera.v1.CloseSnapshotResponse
+	(*FollowRequest)(nil),         // 28: tessera.v1.FollowRequest
+	(*FeedBatch)(nil),             // 29: tessera.v1.FeedBatch
+	(*FeedTransaction)(nil),       // 30: tessera.v1.FeedTransaction
+	(*FeedWrite)(nil),             // 31: tessera.v1.FeedWrite
 }
 var file_tessera_v1_tessera_proto_depIdxs = []int32{
 	1,  // 0: tessera.v1.TransactRequest.id:type_name -> tessera.v1.RequestId
@@ -1934,23 +2258,32 @@ var file_tessera_v1_tessera_proto_depIdxs = []int32{
 	20, // 17: tessera.v1.ResponseBatch.responses:type_name -> tessera.v1.TaggedResponse
 	12, // 18: tessera.v1.TaggedResponse.response:type_name -> tessera.v1.TransactResponse
 	21, // 19: tessera.v1.TaggedResponse.failure:type_name -> tessera.v1.Failure
-	24, // 20: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
-	1,  // 21: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
-	0,  // 22: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
-	25, // 23: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
-	2,  // 24: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
-	15, // 25: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
-	17, // 26: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
-	22, // 27: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
-	12, // 28: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
-	16, // 29: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
-	19, // 30: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
-	23, // 31: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 20: tessera.v1.ReadSnapshotRequest.scan:type_name -> tessera.v1.Scan
+	14, // 21: tessera.v1.ReadSnapshotResponse.entries:type_name -> tessera.v1.Entry
+	10, // 22: tessera.v1.ReadSnapshotResponse.rest:type_name -> tessera.v1.Scan
+	30, // 23: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
+	1,  // 24: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
+	0,  // 25: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
+	31, // 26: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
+	2,  // 27: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
+	15, // 28: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
+	17, // 29: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
+	22, // 30: tessera.v1.Snapshots.Open:input_type -> tessera.v1.OpenSnapshotRequest
+	24, // 31: tessera.v1.Snapshots.Read:input_type -> tessera.v1.ReadSnapshotRequest
+	26, // 32: tessera.v1.Snapshots.Close:input_type -> tessera.v1.CloseSnapshotRequest
+	28, // 33: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
+	12, // 34: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
+	16, // 35: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
+	19, // 36: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
+	23, // 37: tessera.v1.Snapshots.Open:output_type -> tessera.v1.OpenSnapshotResponse
+	25, // 38: tessera.v1.Snapshots.Read:output_type -> tessera.v1.ReadSnapshotResponse
+	27, // 39: tessera.v1.Snapshots.Close:output_type -> tessera.v1.CloseSnapshotResponse
+	29, // 40: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
+	34, // [34:41] is the sub-list for method output_type
+	27, // [27:34] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_tessera_proto_init() }
@@ -1979,16 +2312,16 @@ func file_tessera_v1_tessera_proto_init() {
 		(*TaggedResponse_Response)(nil),
 		(*TaggedResponse_Failure)(nil),
 	}
-	file_tessera_v1_tessera_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tessera_v1_tessera_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_tessera_proto_rawDesc), len(file_tessera_v1_tessera_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   31,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_tessera_v1_tessera_proto_goTypes,
 		DependencyIndexes: file_tessera_v1_tessera_proto_depIdxs,

@@ -3129,6 +3129,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_StopBackup
 	//	*ChangeRequest_Revoke
 	//	*ChangeRequest_Unrevoke
+	//	*ChangeRequest_Quota
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
 	Keepers       []uint32               `protobuf:"varint,70,rep,packed,name=keepers,proto3" json:"keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3316,6 +3317,15 @@ func (x *ChangeRequest) GetUnrevoke() string {
 	return ""
 }
 
+func (x *ChangeRequest) GetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_Quota); ok {
+			return x.Quota
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetKeepers() []uint32 {
 	if x != nil {
 		return x.Keepers
@@ -3391,6 +3401,10 @@ type ChangeRequest_Unrevoke struct {
 	Unrevoke string `protobuf:"bytes,61,opt,name=unrevoke,proto3,oneof"`
 }
 
+type ChangeRequest_Quota struct {
+	Quota *Quota `protobuf:"bytes,80,opt,name=quota,proto3,oneof"`
+}
+
 func (*ChangeRequest_Move) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Cancel) isChangeRequest_Change() {}
@@ -3423,6 +3437,68 @@ func (*ChangeRequest_Revoke) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Unrevoke) isChangeRequest_Change() {}
 
+func (*ChangeRequest_Quota) isChangeRequest_Change() {}
+
+type Quota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Requests      uint64                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	Rows          uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Quota) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Quota) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Quota) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type Archive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -3433,7 +3509,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3521,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[38]
+	mi := &file_tessera_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3534,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Archive) GetUrl() string {
@@ -3483,7 +3559,7 @@ type StopBackup struct {
 
 func (x *StopBackup) Reset() {
 	*x = StopBackup{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3571,7 @@ func (x *StopBackup) String() string {
 func (*StopBackup) ProtoMessage() {}
 
 func (x *StopBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[39]
+	mi := &file_tessera_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3584,7 @@ func (x *StopBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopBackup.ProtoReflect.Descriptor instead.
 func (*StopBackup) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type PurgeRequest struct {
@@ -3523,7 +3599,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3611,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[40]
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3624,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PurgeRequest) GetPrefix() []byte {
@@ -3588,7 +3664,7 @@ type PurgeResponse struct {
 
 func (x *PurgeResponse) Reset() {
 	*x = PurgeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3676,7 @@ func (x *PurgeResponse) String() string {
 func (*PurgeResponse) ProtoMessage() {}
 
 func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3689,7 @@ func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeResponse.ProtoReflect.Descriptor instead.
 func (*PurgeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PurgeResponse) GetKept() []string {
@@ -3635,7 +3711,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3723,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3736,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -3699,7 +3775,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3787,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3800,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type CutNowRequest struct {
@@ -3735,7 +3811,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3823,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3836,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type CutNowResponse struct {
@@ -3772,7 +3848,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3860,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3873,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -3818,7 +3894,7 @@ type ConfirmCutRequest struct {
 
 func (x *ConfirmCutRequest) Reset() {
 	*x = ConfirmCutRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3906,7 @@ func (x *ConfirmCutRequest) String() string {
 func (*ConfirmCutRequest) ProtoMessage() {}
 
 func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3919,7 @@ func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCutRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ConfirmCutRequest) GetArchive() *Archive {
@@ -3875,7 +3951,7 @@ type ConfirmCutResponse struct {
 
 func (x *ConfirmCutResponse) Reset() {
 	*x = ConfirmCutResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3963,7 @@ func (x *ConfirmCutResponse) String() string {
 func (*ConfirmCutResponse) ProtoMessage() {}
 
 func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3976,7 @@ func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type FindWritesRequest struct {
@@ -3913,7 +3989,7 @@ type FindWritesRequest struct {
 
 func (x *FindWritesRequest) Reset() {
 	*x = FindWritesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4001,7 @@ func (x *FindWritesRequest) String() string {
 func (*FindWritesRequest) ProtoMessage() {}
 
 func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4014,7 @@ func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesRequest.ProtoReflect.Descriptor instead.
 func (*FindWritesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FindWritesRequest) GetDebtors() []uint32 {
@@ -3967,7 +4043,7 @@ type FindWritesResponse struct {
 
 func (x *FindWritesResponse) Reset() {
 	*x = FindWritesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4055,7 @@ func (x *FindWritesResponse) String() string {
 func (*FindWritesResponse) ProtoMessage() {}
 
 func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4068,7 @@ func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesResponse.ProtoReflect.Descriptor instead.
 func (*FindWritesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FindWritesResponse) GetSecured() []*Region {
@@ -4035,7 +4111,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4123,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4136,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Region) GetStart() []byte {
@@ -4101,7 +4177,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4189,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4202,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -4151,7 +4227,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4239,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4252,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type LoadRequest struct {
@@ -4193,7 +4269,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4281,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4294,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -4275,7 +4351,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +4363,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4376,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -4342,7 +4418,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4354,7 +4430,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4367,7 +4443,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -4400,7 +4476,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4488,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4501,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -4445,7 +4521,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4533,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4470,7 +4546,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -4505,7 +4581,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4593,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4606,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -4660,7 +4736,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4748,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4761,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeptRows) GetName() string {
@@ -4719,7 +4795,7 @@ type ReplicaId struct {
 
 func (x *ReplicaId) Reset() {
 	*x = ReplicaId{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4731,7 +4807,7 @@ func (x *ReplicaId) String() string {
 func (*ReplicaId) ProtoMessage() {}
 
 func (x *ReplicaId) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4744,7 +4820,7 @@ func (x *ReplicaId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaId.ProtoReflect.Descriptor instead.
 func (*ReplicaId) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplicaId) GetName() string {
@@ -4771,7 +4847,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4859,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4872,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -4824,7 +4900,7 @@ type StoredRow struct {
 
 func (x *StoredRow) Reset() {
 	*x = StoredRow{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4912,7 @@ func (x *StoredRow) String() string {
 func (*StoredRow) ProtoMessage() {}
 
 func (x *StoredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4925,7 @@ func (x *StoredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRow.ProtoReflect.Descriptor instead.
 func (*StoredRow) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StoredRow) GetKey() []byte {
@@ -4882,7 +4958,7 @@ type FlawsRequest struct {
 
 func (x *FlawsRequest) Reset() {
 	*x = FlawsRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +4970,7 @@ func (x *FlawsRequest) String() string {
 func (*FlawsRequest) ProtoMessage() {}
 
 func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +4983,7 @@ func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlawsRequest.ProtoReflect.Descriptor instead.
 func (*FlawsRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FlawsRequest) GetReplica() *ReplicaId {
@@ -4929,7 +5005,7 @@ type FlawsResponse struct {
 
 func (x *FlawsResponse) Reset() {
 	*x = FlawsResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5017,7 @@ func (x *FlawsResponse) String() string {
 func (*FlawsResponse) ProtoMessage() {}
 
 func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5030,7 @@ func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlawsResponse.ProtoReflect.Descriptor instead.
 func (*FlawsResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FlawsResponse) GetBroken() []*KeySpan {
@@ -4996,7 +5072,7 @@ type ReadStoredRequest struct {
 
 func (x *ReadStoredRequest) Reset() {
 	*x = ReadStoredRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5008,7 +5084,7 @@ func (x *ReadStoredRequest) String() string {
 func (*ReadStoredRequest) ProtoMessage() {}
 
 func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5021,7 +5097,7 @@ func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredRequest.ProtoReflect.Descriptor instead.
 func (*ReadStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadStoredRequest) GetReplica() *ReplicaId {
@@ -5055,7 +5131,7 @@ type ReadStoredResponse struct {
 
 func (x *ReadStoredResponse) Reset() {
 	*x = ReadStoredResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5067,7 +5143,7 @@ func (x *ReadStoredResponse) String() string {
 func (*ReadStoredResponse) ProtoMessage() {}
 
 func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5080,7 +5156,7 @@ func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredResponse.ProtoReflect.Descriptor instead.
 func (*ReadStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadStoredResponse) GetRows() []*StoredRow {
@@ -5110,7 +5186,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5198,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5135,7 +5211,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MendRequest) GetReplica() *ReplicaId {
@@ -5183,7 +5259,7 @@ type MendResponse struct {
 
 func (x *MendResponse) Reset() {
 	*x = MendResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5195,7 +5271,7 @@ func (x *MendResponse) String() string {
 func (*MendResponse) ProtoMessage() {}
 
 func (x *MendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5208,7 +5284,7 @@ func (x *MendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendResponse.ProtoReflect.Descriptor instead.
 func (*MendResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MendResponse) GetSpans() []*KeySpan {
@@ -5236,7 +5312,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5324,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5337,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -5295,7 +5371,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5383,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5396,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -5346,7 +5422,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5358,7 +5434,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5371,7 +5447,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -5390,7 +5466,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5402,7 +5478,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5415,7 +5491,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -5435,7 +5511,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5523,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5536,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -5489,7 +5565,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5577,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5590,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -5555,7 +5631,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5567,7 +5643,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5580,7 +5656,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -5607,7 +5683,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5695,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5708,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -5670,7 +5746,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5682,7 +5758,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5695,7 +5771,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -5798,7 +5874,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5810,7 +5886,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5823,7 +5899,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -5843,7 +5919,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5855,7 +5931,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5868,7 +5944,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -5896,7 +5972,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5908,7 +5984,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5921,7 +5997,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -5955,7 +6031,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6043,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6056,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListOutcomesRequest) GetStart() []byte {
@@ -6007,7 +6083,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6019,7 +6095,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6032,7 +6108,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListOutcomesResponse) GetEnd() []byte {
@@ -6060,7 +6136,7 @@ type ListedOutcome struct {
 
 func (x *ListedOutcome) Reset() {
 	*x = ListedOutcome{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6072,7 +6148,7 @@ func (x *ListedOutcome) String() string {
 func (*ListedOutcome) ProtoMessage() {}
 
 func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6085,7 +6161,7 @@ func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedOutcome.ProtoReflect.Descriptor instead.
 func (*ListedOutcome) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListedOutcome) GetHomeKey() []byte {
@@ -6119,7 +6195,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6131,7 +6207,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6144,7 +6220,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ProveRequest) GetStart() []byte {
@@ -6172,7 +6248,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6260,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6273,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ProveResponse) GetEnd() []byte {
@@ -6234,7 +6310,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[86]
+	mi := &file_tessera_v1_admin_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6246,7 +6322,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[86]
+	mi := &file_tessera_v1_admin_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6259,7 +6335,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -6307,7 +6383,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[90]
+	mi := &file_tessera_v1_admin_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6319,7 +6395,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[90]
+	mi := &file_tessera_v1_admin_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6359,7 +6435,7 @@ type RequestTrace_Span struct {
 
 func (x *RequestTrace_Span) Reset() {
 	*x = RequestTrace_Span{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[91]
+	mi := &file_tessera_v1_admin_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6371,7 +6447,7 @@ func (x *RequestTrace_Span) String() string {
 func (*RequestTrace_Span) ProtoMessage() {}
 
 func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[91]
+	mi := &file_tessera_v1_admin_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6412,7 +6488,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[92]
+	mi := &file_tessera_v1_admin_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6424,7 +6500,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[92]
+	mi := &file_tessera_v1_admin_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6549,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[93]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6485,7 +6561,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[93]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +6615,7 @@ type ProveResponse_Stretch struct {
 
 func (x *ProveResponse_Stretch) Reset() {
 	*x = ProveResponse_Stretch{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[94]
+	mi := &file_tessera_v1_admin_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6551,7 +6627,7 @@ func (x *ProveResponse_Stretch) String() string {
 func (*ProveResponse_Stretch) ProtoMessage() {}
 
 func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[94]
+	mi := &file_tessera_v1_admin_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6564,7 +6640,7 @@ func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*ProveResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86, 0}
 }
 
 func (x *ProveResponse_Stretch) GetStart() []byte {
@@ -6856,7 +6932,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12'\n" +
 	"\x05usage\x18\x04 \x01(\v2\x11.tessera.v1.UsageR\x05usage\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12!\n" +
-	"\fsource_share\x18\x06 \x01(\x01R\vsourceShare\"\xb8\x05\n" +
+	"\fsource_share\x18\x06 \x01(\x01R\vsourceShare\"\xe3\x05\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -6875,9 +6951,14 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\vstop_backup\x183 \x01(\v2\x16.tessera.v1.StopBackupH\x00R\n" +
 	"stopBackup\x12\x18\n" +
 	"\x06revoke\x18< \x01(\tH\x00R\x06revoke\x12\x1c\n" +
-	"\bunrevoke\x18= \x01(\tH\x00R\bunrevoke\x12\x18\n" +
+	"\bunrevoke\x18= \x01(\tH\x00R\bunrevoke\x12)\n" +
+	"\x05quota\x18P \x01(\v2\x11.tessera.v1.QuotaH\x00R\x05quota\x12\x18\n" +
 	"\akeepers\x18F \x03(\rR\akeepersB\b\n" +
-	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"4\n" +
+	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"O\n" +
+	"\x05Quota\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\"4\n" +
 	"\aArchive\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
 	"\atick_ms\x18\x02 \x01(\rR\x06tickMs\"\f\n" +
@@ -7170,7 +7251,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 96)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),             // 0: tessera.v1.DisputeState
 	(Condition)(0),                // 1: tessera.v1.Condition
@@ -7215,190 +7296,192 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*Usage)(nil),                 // 40: tessera.v1.Usage
 	(*TopEntry)(nil),              // 41: tessera.v1.TopEntry
 	(*ChangeRequest)(nil),         // 42: tessera.v1.ChangeRequest
-	(*Archive)(nil),               // 43: tessera.v1.Archive
-	(*StopBackup)(nil),            // 44: tessera.v1.StopBackup
-	(*PurgeRequest)(nil),          // 45: tessera.v1.PurgeRequest
-	(*PurgeResponse)(nil),         // 46: tessera.v1.PurgeResponse
-	(*ProbeArchiveRequest)(nil),   // 47: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil),  // 48: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),         // 49: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),        // 50: tessera.v1.CutNowResponse
-	(*ConfirmCutRequest)(nil),     // 51: tessera.v1.ConfirmCutRequest
-	(*ConfirmCutResponse)(nil),    // 52: tessera.v1.ConfirmCutResponse
-	(*FindWritesRequest)(nil),     // 53: tessera.v1.FindWritesRequest
-	(*FindWritesResponse)(nil),    // 54: tessera.v1.FindWritesResponse
-	(*Region)(nil),                // 55: tessera.v1.Region
-	(*WriteBaseRequest)(nil),      // 56: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),     // 57: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),           // 58: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),           // 59: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),          // 60: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),        // 61: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),       // 62: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),       // 63: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),              // 64: tessera.v1.KeptRows
-	(*ReplicaId)(nil),             // 65: tessera.v1.ReplicaId
-	(*KeySpan)(nil),               // 66: tessera.v1.KeySpan
-	(*StoredRow)(nil),             // 67: tessera.v1.StoredRow
-	(*FlawsRequest)(nil),          // 68: tessera.v1.FlawsRequest
-	(*FlawsResponse)(nil),         // 69: tessera.v1.FlawsResponse
-	(*ReadStoredRequest)(nil),     // 70: tessera.v1.ReadStoredRequest
-	(*ReadStoredResponse)(nil),    // 71: tessera.v1.ReadStoredResponse
-	(*MendRequest)(nil),           // 72: tessera.v1.MendRequest
-	(*MendResponse)(nil),          // 73: tessera.v1.MendResponse
-	(*TrustedLife)(nil),           // 74: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),          // 75: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),               // 76: tessera.v1.Orphans
-	(*OverruleResponse)(nil),      // 77: tessera.v1.OverruleResponse
-	(*Finalize)(nil),              // 78: tessera.v1.Finalize
-	(*MoveRange)(nil),             // 79: tessera.v1.MoveRange
-	(*CancelMove)(nil),            // 80: tessera.v1.CancelMove
-	(*MergeRanges)(nil),           // 81: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),        // 82: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),        // 83: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),        // 84: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),       // 85: tessera.v1.CompareResponse
-	(*ListOutcomesRequest)(nil),   // 86: tessera.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),  // 87: tessera.v1.ListOutcomesResponse
-	(*ListedOutcome)(nil),         // 88: tessera.v1.ListedOutcome
-	(*ProveRequest)(nil),          // 89: tessera.v1.ProveRequest
-	(*ProveResponse)(nil),         // 90: tessera.v1.ProveResponse
-	(*ComparedReplica)(nil),       // 91: tessera.v1.ComparedReplica
-	nil,                           // 92: tessera.v1.ReportResponse.CountersEntry
-	nil,                           // 93: tessera.v1.ReportResponse.AnswersEntry
-	nil,                           // 94: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),       // 95: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Span)(nil),     // 96: tessera.v1.RequestTrace.Span
-	(*RequestTrace_Attempt)(nil),  // 97: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),    // 98: tessera.v1.RequestTrace.Event
-	(*ProveResponse_Stretch)(nil), // 99: tessera.v1.ProveResponse.Stretch
+	(*Quota)(nil),                 // 43: tessera.v1.Quota
+	(*Archive)(nil),               // 44: tessera.v1.Archive
+	(*StopBackup)(nil),            // 45: tessera.v1.StopBackup
+	(*PurgeRequest)(nil),          // 46: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),         // 47: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),   // 48: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil),  // 49: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),         // 50: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),        // 51: tessera.v1.CutNowResponse
+	(*ConfirmCutRequest)(nil),     // 52: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),    // 53: tessera.v1.ConfirmCutResponse
+	(*FindWritesRequest)(nil),     // 54: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),    // 55: tessera.v1.FindWritesResponse
+	(*Region)(nil),                // 56: tessera.v1.Region
+	(*WriteBaseRequest)(nil),      // 57: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),     // 58: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),           // 59: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),           // 60: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),          // 61: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),        // 62: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),       // 63: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),       // 64: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),              // 65: tessera.v1.KeptRows
+	(*ReplicaId)(nil),             // 66: tessera.v1.ReplicaId
+	(*KeySpan)(nil),               // 67: tessera.v1.KeySpan
+	(*StoredRow)(nil),             // 68: tessera.v1.StoredRow
+	(*FlawsRequest)(nil),          // 69: tessera.v1.FlawsRequest
+	(*FlawsResponse)(nil),         // 70: tessera.v1.FlawsResponse
+	(*ReadStoredRequest)(nil),     // 71: tessera.v1.ReadStoredRequest
+	(*ReadStoredResponse)(nil),    // 72: tessera.v1.ReadStoredResponse
+	(*MendRequest)(nil),           // 73: tessera.v1.MendRequest
+	(*MendResponse)(nil),          // 74: tessera.v1.MendResponse
+	(*TrustedLife)(nil),           // 75: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),          // 76: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),               // 77: tessera.v1.Orphans
+	(*OverruleResponse)(nil),      // 78: tessera.v1.OverruleResponse
+	(*Finalize)(nil),              // 79: tessera.v1.Finalize
+	(*MoveRange)(nil),             // 80: tessera.v1.MoveRange
+	(*CancelMove)(nil),            // 81: tessera.v1.CancelMove
+	(*MergeRanges)(nil),           // 82: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),        // 83: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),        // 84: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),        // 85: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),       // 86: tessera.v1.CompareResponse
+	(*ListOutcomesRequest)(nil),   // 87: tessera.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),  // 88: tessera.v1.ListOutcomesResponse
+	(*ListedOutcome)(nil),         // 89: tessera.v1.ListedOutcome
+	(*ProveRequest)(nil),          // 90: tessera.v1.ProveRequest
+	(*ProveResponse)(nil),         // 91: tessera.v1.ProveResponse
+	(*ComparedReplica)(nil),       // 92: tessera.v1.ComparedReplica
+	nil,                           // 93: tessera.v1.ReportResponse.CountersEntry
+	nil,                           // 94: tessera.v1.ReportResponse.AnswersEntry
+	nil,                           // 95: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),       // 96: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),     // 97: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil),  // 98: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),    // 99: tessera.v1.RequestTrace.Event
+	(*ProveResponse_Stretch)(nil), // 100: tessera.v1.ProveResponse.Stretch
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
-	7,  // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
-	14, // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
-	15, // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	92, // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
-	24, // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
-	25, // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	93, // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
-	21, // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	94, // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
-	20, // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
-	22, // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
-	23, // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
-	1,  // 12: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
-	28, // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
-	27, // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
-	26, // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
-	0,  // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
-	31, // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	95, // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
-	34, // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
-	35, // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	97, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	96, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
-	35, // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
-	35, // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
-	2,  // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
-	40, // 26: tessera.v1.TopResponse.total:type_name -> tessera.v1.Usage
-	41, // 27: tessera.v1.TopResponse.callers:type_name -> tessera.v1.TopEntry
-	41, // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
-	41, // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
-	40, // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
-	79, // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	80, // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	81, // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	82, // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	78, // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
-	43, // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
-	44, // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
-	43, // 38: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
-	43, // 39: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	55, // 40: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
-	55, // 41: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
-	55, // 42: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
-	59, // 43: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	76, // 44: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	75, // 45: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	74, // 46: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	64, // 47: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	65, // 48: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
-	66, // 49: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
-	66, // 50: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
-	66, // 51: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
-	3,  // 52: tessera.v1.FlawsResponse.objection:type_name -> tessera.v1.Objection
-	65, // 53: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
-	66, // 54: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
-	67, // 55: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
-	65, // 56: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
-	66, // 57: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
-	67, // 58: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
-	66, // 59: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
-	67, // 60: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
-	91, // 61: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	88, // 62: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
-	99, // 63: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
-	4,  // 64: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	98, // 65: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	8,  // 66: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	10, // 67: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	12, // 68: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	16, // 69: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	18, // 70: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	29, // 71: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	32, // 72: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	36, // 73: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	38, // 74: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
-	42, // 75: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	61, // 76: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	63, // 77: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	84, // 78: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	89, // 79: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
-	89, // 80: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
-	86, // 81: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
-	47, // 82: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	49, // 83: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	51, // 84: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	53, // 85: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	56, // 86: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	58, // 87: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	45, // 88: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	68, // 89: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
-	70, // 90: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
-	72, // 91: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
-	5,  // 92: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	9,  // 93: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	11, // 94: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	13, // 95: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	17, // 96: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	19, // 97: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	30, // 98: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	33, // 99: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	37, // 100: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	39, // 101: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	83, // 102: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	62, // 103: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	77, // 104: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	85, // 105: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	90, // 106: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
-	90, // 107: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
-	87, // 108: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
-	48, // 109: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	50, // 110: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	52, // 111: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	54, // 112: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	57, // 113: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	60, // 114: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	46, // 115: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	69, // 116: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
-	71, // 117: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
-	73, // 118: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
-	6,  // 119: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	93, // [93:120] is the sub-list for method output_type
-	66, // [66:93] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	7,   // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
+	14,  // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
+	15,  // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
+	93,  // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	24,  // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
+	25,  // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
+	94,  // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	21,  // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
+	95,  // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	20,  // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
+	22,  // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
+	23,  // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
+	1,   // 12: tessera.v1.RangeReport.condition:type_name -> tessera.v1.Condition
+	28,  // 13: tessera.v1.RangeReport.copy:type_name -> tessera.v1.CopyProgress
+	27,  // 14: tessera.v1.RangeReport.disputes:type_name -> tessera.v1.Dispute
+	26,  // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
+	0,   // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
+	31,  // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
+	96,  // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	34,  // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
+	35,  // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
+	98,  // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	97,  // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	35,  // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
+	35,  // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
+	2,   // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
+	40,  // 26: tessera.v1.TopResponse.total:type_name -> tessera.v1.Usage
+	41,  // 27: tessera.v1.TopResponse.callers:type_name -> tessera.v1.TopEntry
+	41,  // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
+	41,  // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
+	40,  // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
+	80,  // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	81,  // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	82,  // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	83,  // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	79,  // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	44,  // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
+	45,  // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
+	43,  // 38: tessera.v1.ChangeRequest.quota:type_name -> tessera.v1.Quota
+	44,  // 39: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
+	44,  // 40: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
+	56,  // 41: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
+	56,  // 42: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
+	56,  // 43: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
+	60,  // 44: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	77,  // 45: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	76,  // 46: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	75,  // 47: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	65,  // 48: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	66,  // 49: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
+	67,  // 50: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
+	67,  // 51: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
+	67,  // 52: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
+	3,   // 53: tessera.v1.FlawsResponse.objection:type_name -> tessera.v1.Objection
+	66,  // 54: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
+	67,  // 55: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
+	68,  // 56: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
+	66,  // 57: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
+	67,  // 58: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
+	68,  // 59: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
+	67,  // 60: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
+	68,  // 61: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
+	92,  // 62: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	89,  // 63: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
+	100, // 64: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
+	4,   // 65: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	99,  // 66: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	8,   // 67: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	10,  // 68: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	12,  // 69: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	16,  // 70: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	18,  // 71: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	29,  // 72: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	32,  // 73: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	36,  // 74: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	38,  // 75: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
+	42,  // 76: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	62,  // 77: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	64,  // 78: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	85,  // 79: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	90,  // 80: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
+	90,  // 81: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
+	87,  // 82: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	48,  // 83: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	50,  // 84: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	52,  // 85: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	54,  // 86: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	57,  // 87: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	59,  // 88: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	46,  // 89: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	69,  // 90: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
+	71,  // 91: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
+	73,  // 92: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
+	5,   // 93: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	9,   // 94: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	11,  // 95: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	13,  // 96: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	17,  // 97: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	19,  // 98: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	30,  // 99: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	33,  // 100: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	37,  // 101: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	39,  // 102: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	84,  // 103: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	63,  // 104: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	78,  // 105: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	86,  // 106: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	91,  // 107: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
+	91,  // 108: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
+	88,  // 109: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	49,  // 110: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	51,  // 111: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	53,  // 112: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	55,  // 113: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	58,  // 114: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	61,  // 115: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	47,  // 116: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	70,  // 117: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
+	72,  // 118: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
+	74,  // 119: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
+	6,   // 120: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	94,  // [94:121] is the sub-list for method output_type
+	67,  // [67:94] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -7432,9 +7515,10 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_StopBackup)(nil),
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
+		(*ChangeRequest_Quota)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[57].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[58].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[59].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -7443,19 +7527,19 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[62].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[77].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[86].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[93].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[78].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[87].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[94].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   95,
+			NumMessages:   96,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

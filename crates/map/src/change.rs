@@ -16,7 +16,7 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 use self::majority::IsFit;
 use super::{
     Address, Boundary, Candidate, Cause, Condition, Delta, Destination, Edit, Gauge, Health, Labels, Map,
-    Member, Pair, Range, Reason, Replacement, SettingsChange, Standing, Step, Usage,
+    Member, Pair, Quota, Range, Reason, Replacement, SettingsChange, Standing, Step, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +138,8 @@ pub enum Change {
     Condition(NodeId, Condition),
     /// The key is to have so many gatherers, or with 0 is no longer hot. Only its replicas propose that. Since version 10.
     Gather(Key, u8),
+    /// An admin gives the caller this quota, or with an empty one takes it away. Since version 10.
+    Quota(String, Quota),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -199,6 +201,8 @@ pub enum Refusal {
         "the list of revoked names is full; take off those whose certificates have expired, with `tessera cert revoke --undo`"
     )]
     TooManyRevoked,
+    #[error("the list of quotas is full; take some off with `tessera quota remove`")]
+    TooManyQuotas,
 }
 
 impl Map {
@@ -307,6 +311,7 @@ impl Draft {
             Change::Disk(node, bytes) => self.set_room(node, |room| room.disk_bytes = Some(bytes)),
             Change::Condition(node, condition) => self.set_room(node, |room| room.condition = condition),
             Change::Gather(ref key, gatherers) => self.map.set_gatherers(key, gatherers),
+            Change::Quota(ref caller, quota) => self.map.set_quota(caller, quota),
             Change::Capacity(node, capacity) => self.set_room(node, |room| room.capacity = Some(capacity)),
             Change::Readdress { node, ref peer_address, ref client_address } => {
                 self.readdress(node, peer_address, client_address)

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
+use crate::quotas::Quotas;
 use crate::{ArchiveSetting, AutoLimits, Change, HotKey, Map, Refusal, Restored, Revoked, Settings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,12 +102,18 @@ pub(crate) struct V10 {
     pub since: Epoch,
     pub auto_limits: AutoLimits,
     pub hot_keys: Arc<[HotKey]>,
+    pub quotas: Quotas,
 }
 
 impl V10 {
     /// As a new cluster has it, and one that has just been upgraded.
     pub fn since(since: Epoch, settings: &Settings) -> Self {
-        Self { since, auto_limits: AutoLimits::of(&settings.autopilot), hot_keys: Arc::default() }
+        Self {
+            since,
+            auto_limits: AutoLimits::of(&settings.autopilot),
+            hot_keys: Arc::default(),
+            quotas: Quotas::default(),
+        }
     }
 }
 

@@ -23,6 +23,7 @@ pub enum AnswerKind {
     Aborted,
     Unreachable,
     Overloaded,
+    OverQuota,
     DiskFull,
     NotServing,
     Unknown,
@@ -87,6 +88,10 @@ impl Traffic {
 
     pub fn refused(&self, failure: &Failure, requests: usize) {
         self.answers[AnswerKind::of_failure(failure) as usize].fetch_add(requests as u64, Relaxed);
+    }
+
+    pub fn refused_over_quota(&self) {
+        self.answers[AnswerKind::OverQuota as usize].fetch_add(1, Relaxed);
     }
 
     pub fn answers(&self) -> impl Iterator<Item = (AnswerKind, u64)> {

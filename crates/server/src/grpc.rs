@@ -38,6 +38,7 @@ use crate::gate::Rule;
 use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::lanes::Lanes;
 use crate::pacer::{Pacer, Room};
+use crate::quotas::Quotas;
 use crate::store::Store;
 use crate::top::Top;
 
@@ -66,6 +67,7 @@ pub struct Services {
     pub node: Handle,
     pub tls: Option<Tls>,
     pub room: Room,
+    pub quotas: Quotas,
     pub top: Arc<Top>,
     pub lanes: Lanes,
     /// All but `Store`.
@@ -102,7 +104,13 @@ async fn serve_calls(socket: Socket, caller: Caller, mut services: Services) {
     let Some(Ok(Ok(mut connection))) = handshake.await else { return };
 
     let pacer = Pacer::start(&services, &caller);
-    let store = Store { node: services.node.clone(), caller, pacer, top: services.top.clone() };
+    let store = Store {
+        node: services.node.clone(),
+        caller,
+        pacer,
+        quotas: services.quotas.clone(),
+        top: services.top.clone(),
+    };
     let (mut vanished, mut stop) = (pin!(vanish(connection.ping_pong())), pin!(services.stop.cancelled()));
     let (mut is_closing, mut tables) = (false, Tables::new(&store.caller));
     let mut calls = FuturesUnordered::new();

@@ -6,7 +6,7 @@ use std::time::Instant;
 use tessera_api::decode::{outcome_request, transact_request};
 use tessera_api::{Hints, MeantCluster, OutcomeResponse, TransactResponse, status_of_failure};
 use tessera_map::Map;
-use tessera_model::{Answer, Failure, Outcome, Reply, Verdict};
+use tessera_model::{Answer, Failure, Outcome, Verdict};
 use tessera_node::{Deadline, Handle};
 use tokio::sync::mpsc;
 use tonic::Status;
@@ -16,6 +16,7 @@ use tonic::metadata::MetadataMap;
 use crate::Caller;
 use crate::grpc::{Call, Services};
 use crate::pacer::{Pacer, Request};
+use crate::quotas::{Allowance, Quotas};
 use crate::stream;
 use crate::top::Top;
 
@@ -26,6 +27,7 @@ pub struct Store {
     pub node: Handle,
     pub caller: Caller,
     pub pacer: Pacer,
+    pub quotas: Quotas,
     pub top: Arc<Top>,
 }
 
@@ -77,7 +79,7 @@ impl Store {
         drop(message);
         let answer = match self.skip_probe(&request, hints) {
             Some(answer) => answer,
-            None => call.attend(self.run(request, meant, deadline)).await?.map_err(status_of_failure)?,
+            None => call.attend(self.run(request, meant, deadline)).await??,
         };
         call.outgoing.send(&TransactResponse(&answer))
     }
@@ -92,17 +94,45 @@ impl Store {
         self.check_cluster(meant)?;
         let request = Request::new(&self.caller.admit(outcome_request(&message), &self.node)?);
         drop(message);
-        let answer = call.attend(self.run(request, meant, deadline)).await?.map_err(status_of_failure)?;
+        let answer = call.attend(self.run(request, meant, deadline)).await??;
         call.outgoing.send(&OutcomeResponse(&answer))
     }
 
-    async fn run(&self, request: Request, meant: MeantCluster, deadline: Deadline) -> Reply {
-        self.top.count_request(&request.body, self.caller.origin(), Instant::now());
+    /// Counts the request as its caller's, and refuses it if that is over its quota.
+    #[inline]
+    pub fn count(
+        &self,
+        request: &mut Request,
+        allowance: Option<&Arc<Allowance>>,
+        now: Instant,
+    ) -> Result<(), Status> {
+        self.top.count_request(&request.body, self.caller.origin(), now);
+        if let Some(allowance) = allowance {
+            request.deposit = allowance
+                .spend(&request.body, now)
+                .inspect_err(|_| self.node.traffic().refused_over_quota())?;
+        }
+        Ok(())
+    }
+
+    async fn run(
+        &self,
+        mut request: Request,
+        meant: MeantCluster,
+        deadline: Deadline,
+    ) -> Result<Answer, Status> {
+        let (origin, now) = (self.caller.origin(), Instant::now());
+        let allowance = self.quotas.allowance(self.node.map().borrow().as_ref(), origin);
+        self.count(&mut request, allowance.as_ref(), now)?;
         if request.has_small_answer() {
-            return self.node.submit_by(request.body, self.caller.origin().clone(), deadline).await;
+            return self
+                .node
+                .submit_by(request.body, origin.clone(), deadline)
+                .await
+                .map_err(status_of_failure);
         }
         let (sender, mut answers) = mpsc::unbounded_channel();
         self.pacer.submit(0, request, deadline, meant, sender);
-        answers.recv().await.map_or(Err(Failure::Unknown), |answer| answer.reply)
+        answers.recv().await.map_or(Err(Failure::Unknown), |answer| answer.reply).map_err(status_of_failure)
     }
 }

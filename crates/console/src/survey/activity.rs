@@ -38,7 +38,7 @@ impl Activity {
         let latencies = before.latencies.iter().zip(&after.latencies);
         Some(Self {
             answered: answers(&[Committed, GuardFailed, OperationFailed])?,
-            failed: answers(&[Aborted, Unreachable, Overloaded, DiskFull, NotServing, Unknown])?,
+            failed: answers(&[Aborted, Unreachable, Overloaded, OverQuota, DiskFull, NotServing, Unknown])?,
             fast_path: named(&before.counters, &after.counters, "fast_path")?,
             slow_path: named(&before.counters, &after.counters, "slow_path")?,
             cores: rate(before.cpu_us, after.cpu_us)? / 1e6,

@@ -1,9 +1,11 @@
 //! Operators name nodes, and the protocol numbers them.
 
 use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::num::NonZeroU64;
 
 use tessera_api::{Invalid, checked_key, pb};
-use tessera_map::{Change, Map, Reason};
+use tessera_map::{Change, Map, Quota, Reason};
 use tessera_model::{Epoch, NodeId, RangeId};
 use tessera_node::ArchiveAccess;
 use tonic::Status;
@@ -44,6 +46,7 @@ pub fn resolve(
         }
         Asked::Revoke(name) => revocation(map, name, admin, true)?,
         Asked::Unrevoke(name) => revocation(map, name, admin, false)?,
+        Asked::Quota(asked) => quota(map, asked, admin.is_some())?,
         Asked::Condemn(node) => Change::Condemn(NodeId(node)),
         Asked::Finalize(it) => Change::Finalize { version: it.version, last_node: NodeId(it.last_node) },
         Asked::Disown(node) => Change::Disown(NodeId(node)),
@@ -66,6 +69,29 @@ fn revocation(map: &Map, name: String, admin: Option<&str>, is_revoked: bool) ->
     }
 }
 
+/// A quota that no caller could have would be set with success, and limit nobody.
+fn quota(
+    map: &Map,
+    pb::Quota { caller, requests, rows }: pb::Quota,
+    has_tls: bool,
+) -> Result<Change, Status> {
+    let quota = Quota { requests: NonZeroU64::new(requests), rows: NonZeroU64::new(rows) };
+    let address = caller.parse().ok().map(|address: IpAddr| address.to_canonical().to_string());
+    if !map.version().has_quotas() {
+        Err(Status::failed_precondition("quotas need cluster version 10; run `tessera upgrade finalize`"))
+    } else if quota == Quota::default() {
+        let lack =
+            || Status::not_found(format!("{caller} has no quota; `tessera quota show` lists those that do"));
+        map.quota_of(&caller).ok_or_else(lack).map(|_| Change::Quota(caller, quota))
+    } else if has_tls && (caller.is_empty() || caller.contains(char::is_control)) {
+        Err(Invalid::new("caller", "must be the name (CN) in a certificate").into())
+    } else if !has_tls && address.as_ref() != Some(&caller) {
+        Err(Invalid::new("caller", "must be an IP address, since callers have no names without TLS").into())
+    } else {
+        Ok(Change::Quota(caller, quota))
+    }
+}
+
 /// For the audit log, in the words of the command that asks for it.
 pub fn describe(request: &pb::ChangeRequest) -> String {
     use pb::change_request::Change as Asked;
@@ -79,6 +105,10 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::Remove(name)) => format!("node remove {name}"),
         Some(Asked::Revoke(name)) => format!("cert revoke {name}"),
         Some(Asked::Unrevoke(name)) => format!("cert revoke {name} --undo"),
+        Some(Asked::Quota(pb::Quota { caller, requests: 0, rows: 0 })) => format!("quota remove {caller}"),
+        Some(Asked::Quota(it)) => {
+            format!("quota set {} --requests {} --rows {}", it.caller, it.requests, it.rows)
+        }
         Some(Asked::Condemn(node)) => format!("check or node disown, which replaces member {node}"),
         Some(Asked::Disown(node)) => format!("node disown --force, which replaces member {node}"),
         Some(Asked::Finalize(it)) => format!("upgrade finalize, to version {}", it.version),

@@ -39,6 +39,8 @@ pub(super) struct Stepper {
     silent_to: BTreeMap<NodeId, Instant>,
     /// For a learner: up to when the replicas have marked their change logs.
     marked: BTreeMap<NodeId, Timestamp>,
+    /// For a learner: when each replica's floors were last close to its own.
+    followed_at: BTreeMap<NodeId, Instant>,
 }
 
 impl Stepper {
@@ -52,6 +54,7 @@ impl Stepper {
             learner_stranded: Duration::ZERO,
             silent_to: BTreeMap::new(),
             marked: BTreeMap::new(),
+            followed_at: BTreeMap::new(),
         }
     }
 
@@ -97,8 +100,16 @@ impl Stepper {
         self.marked.insert(from, time);
     }
 
-    pub fn is_marked_by_a_majority(&self, group: &Group, time: Timestamp) -> bool {
-        majority(group.range.replicas(), |node| self.marked.get(&node) >= Some(&time))
+    pub fn on_followed(&mut self, by: NodeId, now: Instant) {
+        self.followed_at.insert(by, now);
+    }
+
+    pub fn followed_at(&self, by: NodeId) -> Option<Instant> {
+        self.followed_at.get(&by).copied()
+    }
+
+    pub fn has_marked(&self, node: NodeId, time: Timestamp) -> bool {
+        self.marked.get(&node) >= Some(&time)
     }
 
     /// `is_ready` says whether this replica, if it is the learner, could begin to vote.

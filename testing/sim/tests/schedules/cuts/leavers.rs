@@ -3,12 +3,13 @@
 use super::super::tallies::{add, opened};
 use super::*;
 
-/// `C1-generation-begins-at-zero`, `C1-generation-begins-at-the-floor`. The learner stops waiting for the logs, and the attempt ends just as it gets its vote.
+/// `C1-generation-begins-at-zero`, `C1-generation-begins-at-the-floor`. Under version 9 the learner stops waiting for the logs, and the attempt ends just as it gets its vote.
 /// The archive is away until the two replicas that stay have lost their logs. In some stories the attempt is no exception yet.
 #[test]
 fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move() {
     for (phase, is_exception) in (0..5).flat_map(|phase| [(phase, true), (phase, false)]) {
         let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
+        plan.versions = Versions::Previous;
         // The last steps then fit between two fences.
         plan.timing.grace = ms(4);
         if !is_exception {
@@ -70,6 +71,38 @@ fn proofs_that_outlast_a_learner_s_patience_leave_no_gap() {
     let mut cluster = with_a_slow_proof(|plan| plan.timing.learner = ms(1000), ms(20_000));
     for (from, to) in [(1, 4), (2, 5), (3, 6)] {
         move_range(&mut cluster, 1, from, to);
+    }
+    finish_without_a_gap(cluster);
+}
+
+/// `C4-newcomer-leaps-ahead`, `C4-newcomer-outwaits-the-leaver`. The leaver's proof can begin only when the attempt ends, and
+/// the move then needs no more than a moment. The archive is away until the two replicas that stay have lost their logs.
+#[test]
+fn a_proof_that_waits_for_a_stuck_attempt_leaves_no_gap() {
+    let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
+    plan.timing.learner = ms(1000);
+    let mut cluster = opened(plan);
+    cluster.start_backup(OPERATOR, TICK);
+    cluster.run_for(TICK * 2);
+    cluster.take_archive_away(OUTAGE);
+    cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Sums(_))));
+    let parts = cluster.hold_messages(is_a_part);
+    add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+    cluster.run_for(ms(50));
+    add(&mut cluster, 7, &[("k0", 20)]);
+    cluster.run_until(|cluster| cluster.count(Event::TallyPassed) > 0);
+    cluster.run_for(FORGETTING);
+    cluster.begin_move(OPERATOR, 1, 1, 7);
+    cluster.run_for(ms(10_000));
+    cluster.slow_proofs(ms(3000));
+    cluster.lift(parts);
+    cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+    cluster.slow_proofs(Duration::ZERO);
+    for machine in [2, 3] {
+        cluster.run_for(FORGETTING);
+        cluster.wipe(machine);
+        cluster.start(machine);
+        cluster.run_for(FORGETTING * 3);
     }
     finish_without_a_gap(cluster);
 }

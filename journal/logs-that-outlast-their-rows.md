@@ -43,7 +43,7 @@ A replay cannot tell which acquittal voided a log, so it voids after each that t
 
 The times since a stuck attempt began still count as lost in four cases: the replica is replaced while it is away, takes half a copy in a merge, lacks that attempt's body, or has missed over 4 MiB of such attempts. A gap also needs holes at one time in both other logs. Only the first two options above would close the first case.
 
-**One gap is still open.** A leaver whose learner has given up on a stuck attempt may leave before its proof ends. If both other logs lack those times, that is a gap. Seed 72006443 of the harsh storms on `d20d2209` shows it: one disk was wiped, one replica took a copy, and the move ended 51 ms into the leaver's proof.
+**One gap was left, and is [closed since](a-learner-waits-for-the-leaver.md).** A leaver whose learner has given up on a stuck attempt may leave before its proof ends. If both other logs lack those times, that is a gap. Seed 72006443 of the harsh storms on `d20d2209` shows it: one disk was wiped, one replica took a copy, and the move ended 51 ms into the leaver's proof.
 The learner could wait for stuck attempts too, since its move cannot end before them anyway. I had no time to show that no range needs that vote to get unstuck.
 
 Seed 8500364 was a gap that nobody had analysed, in a run without excuses. Its build is gone, so it was not traced. Its note says that all three replicas took copies.

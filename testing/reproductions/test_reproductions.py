@@ -77,6 +77,6 @@ def test_documents_name_the_open_bugs_and_no_others() -> None:
     limits = (
         (docs / "promises.md").read_text().partition("## Outside the fault model")[2].partition("\n## ")[0]
     )
-    text = (ROOT / "README.md").read_text() + limits
+    text = (docs / "known-issues.md").read_text() + limits
     named = set(re.findall(r"testing/reproductions/([\w-]+/[\w.-]+)", text))
     assert named == {story.script for story in OPEN}

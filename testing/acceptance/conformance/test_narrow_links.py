@@ -77,7 +77,7 @@ def test_a_large_value_is_read_and_written_in_one_copy(tmp_path: Path, stack: Ex
     eventually(passes_once)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="among the README's known issues")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="in docs/known-issues.md")
 def test_an_answer_that_begins_after_a_silence_comes_in_one_copy(tmp_path: Path, stack: ExitStack) -> None:
     nodes = Nodes(tmp_path, stack)
     with Client(nodes.advertised("n1"), timeout=PATIENCE) as client:

@@ -373,7 +373,7 @@ fn another_file_whose_inode_is_unreadable_does_not_end_the_node() {
     assert_eq!(lost, [0, 0, ROWS as usize, ROWS as usize]);
 }
 
-/// An open bug: only RocksDB's files are done without. See the README.
+/// An open bug: only RocksDB's files are done without. See the known issues.
 #[test]
 #[should_panic(expected = "the node ends at every start")]
 fn a_folder_whose_inode_is_unreadable_does_not_end_the_node() {

@@ -407,7 +407,7 @@ fn an_empty_disk_at_a_new_address_is_refused_while_its_name_is_taken() {
     cluster.finish();
 }
 
-/// An open bug. See the README. Its peers cannot tell it from an old copy beside a node that they do not reach.
+/// An open bug. See the known issues. Its peers cannot tell it from an old copy beside a node that they do not reach.
 #[test]
 #[should_panic(expected = "has_rejoined_at_its_new_address")]
 fn a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_again() {

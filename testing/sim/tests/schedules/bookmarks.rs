@@ -115,7 +115,7 @@ fn a_bookmark_does_not_grow_with_all_that_its_source_remembers() {
     cluster.finish();
 }
 
-/// An open bug: without the floors of 3, the range forgets nothing. See the README.
+/// An open bug: without the floors of 3, the range forgets nothing. See the known issues.
 #[test]
 #[should_panic(expected = "Overloaded")]
 fn a_range_takes_writes_for_as_long_as_the_copy_that_it_depends_on_lasts() {

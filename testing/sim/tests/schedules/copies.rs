@@ -391,7 +391,7 @@ fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_t
     ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(Versions::Previous, 560_000, prefix));
 }
 
-/// An open bug. See the README. The copy ends, but the learner then falls behind.
+/// An open bug. See the known issues. The copy ends, but the learner then falls behind.
 #[test]
 #[should_panic(expected = "the new replica has not kept up")]
 fn a_repair_ends_although_its_link_cannot_carry_the_writes_twice() {

@@ -58,6 +58,10 @@ features! {
     has_slow_flags since V10;
     /// The limits on ranges follow the cluster, boundaries record who made them, and nodes report their disks and conditions.
     has_wide_ranges since V10;
+    /// A committed transaction's outcome says how many keys it wrote.
+    has_counted_writes since V10;
+    /// Ranges that have lost their majority can be founded anew from the archive.
+    has_recovery since V10;
     /// Long keys and outcomes are compacted in tiers.
     has_tiers since V10;
     /// A promise leaves out a vote that the coordinator was never told of.

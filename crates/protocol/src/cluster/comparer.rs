@@ -243,9 +243,10 @@ impl Comparer {
         let scan = Scan { span: span.clone(), limit, reverse: manner.is_from_the_end };
         let step = |key, action| Body::build(None, [KeyedStep { index: 0, key, action }].into_iter());
         let body = match (asker, RequestId::listed_at(&span.start)) {
-            (Asker::Trial, Some(RequestId { home, uuid })) => {
-                Body::build(Some(Claim { home: &home, uuid, intent: Intent::Peek }), std::iter::empty())
-            }
+            (Asker::Trial, Some(RequestId { home, uuid })) => Body::build(
+                Some(Claim { home: &home, uuid, intent: Intent::Peek, keys_written: None }),
+                std::iter::empty(),
+            ),
             (Asker::Trial, None) => step(&span.start, Action::Get),
             _ => step(&[], (&scan).into()),
         };

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! header      traits: u8 | claim's intent: u8 | where the cells, the guards and the operations begin: 3 × u32
-//! claim       UUID | digest, if the intent has one | home key
+//! claim       UUID | digest, if the intent has one | keys written: u16, if it has that | home key
 //! cells       each: access: u8 | key                           in the order of their first use
 //! guards      each: kind: u8 | index | cell | argument           a deadline has no cell
 //! operations  the same, but a scan has its span in place of a cell
@@ -36,6 +36,8 @@ pub use self::step::Step;
 pub(crate) use self::tally::{Tallies, Tally};
 
 const HEADER_BYTES: usize = 14;
+/// The intent of a run whose claim has [`Claim::keys_written`].
+const COUNTED_RUN: u8 = 6;
 const WARMED_BYTES_MAX: usize = 1 << 10;
 
 /// What would otherwise take a walk through the steps.
@@ -78,6 +80,8 @@ pub struct Claim<'a> {
     pub home: &'a [u8],
     pub uuid: Uuid,
     pub intent: Intent,
+    /// How many keys the whole transaction writes, which one share could not tell. Only a run has it, since cluster version 10.
+    pub keys_written: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,16 +97,17 @@ pub enum Intent {
 impl<'a> Claim<'a> {
     #[inline]
     fn read(intent: u8, mut from: Reader<'a>) -> Option<Self> {
-        let uuid = Uuid(from.array()?);
+        let (uuid, is_counted) = (Uuid(from.array()?), intent == COUNTED_RUN);
         let intent = match intent {
-            1 => Intent::Run(Digest(from.array()?)),
+            1 | COUNTED_RUN => Intent::Run(Digest(from.array()?)),
             2 => Intent::Close,
             3 => Intent::Peek,
             4 => Intent::Recall(None),
             5 => Intent::Recall(Some(Digest(from.array()?))),
             _ => return None,
         };
-        Some(Self { home: from.0, uuid, intent })
+        let keys_written = if is_counted { Some(u16::from_le_bytes(from.array()?)) } else { None };
+        Some(Self { home: from.0, uuid, intent, keys_written })
     }
 }
 
@@ -323,7 +328,7 @@ impl<'a, Claims: Iterator<Item = Claim<'a>>> Iterator for Cells<'a, Claims> {
         if !self.keys.is_empty() {
             return read_cell(&mut self.keys);
         }
-        let Claim { home, uuid, intent } = self.claims.next()?;
+        let Claim { home, uuid, intent, .. } = self.claims.next()?;
         Some((CellView::Outcome(home, uuid), Access { reads: true, writes: intent.writes() }))
     }
 }

@@ -16,7 +16,7 @@ pub use crate::format::copy_note::CopyNote;
 pub use crate::format::deletions::Deletions;
 pub use crate::format::disorder::Disorder;
 pub use crate::format::omission::Omission;
-pub use crate::format::outcome::{is_outcome_row, verdict_of};
+pub use crate::format::outcome::{is_outcome_row, keys_written, verdict_of};
 pub use crate::format::own_rows::{Kept, OwnRows, Spared};
 pub use crate::format::seal::{Met, row_hash};
 pub use crate::format::writes::{Write, Writes};

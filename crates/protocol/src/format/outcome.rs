@@ -1,6 +1,7 @@
 //! The value of an outcome row (R8).
 //!
 //! The store keeps no version beside such a row. So from cluster version 8 on, that of a committed transaction ends in one.
+//! From version 10 on the number of keys that it wrote follows, so that a transaction shows if a lost range took some of them along.
 
 use serde::{Deserialize, Serialize};
 use tessera_model::{AttemptId, IncarnationId, NodeId, Row, Timestamp, Version};
@@ -28,7 +29,13 @@ struct Suffix {
 }
 
 impl OutcomeRow {
-    pub fn encode<'a>(&self, version: Option<Version>, buffer: &'a mut [u8; BYTES_MAX]) -> &'a [u8] {
+    /// The number of keys is kept only behind a version.
+    pub fn encode<'a>(
+        &self,
+        version: Option<Version>,
+        keys_written: Option<u16>,
+        buffer: &'a mut [u8; BYTES_MAX],
+    ) -> &'a [u8] {
         // The digest's bytes are those of postcard, which would take them one by one.
         let mut length = 1;
         buffer[0] = self.digest.is_some().into();
@@ -39,7 +46,10 @@ impl OutcomeRow {
         let rest = match version {
             Some(Version { at, attempt: AttemptId { time, coordinator, incarnation } }) => {
                 let suffix = Suffix { at, lag: at.0.wrapping_sub(time.0), coordinator, incarnation };
-                postcard::to_slice(&(self.outcome, suffix), &mut buffer[length..])
+                match keys_written {
+                    Some(count) => postcard::to_slice(&(self.outcome, suffix, count), &mut buffer[length..]),
+                    None => postcard::to_slice(&(self.outcome, suffix), &mut buffer[length..]),
+                }
             }
             None => postcard::to_slice(&self.outcome, &mut buffer[length..]),
         };
@@ -77,17 +87,22 @@ pub(crate) fn recorded_version(value: &[u8]) -> Option<Version> {
     })
 }
 
+/// How many keys the transaction that left this outcome row has written, if it committed and the row says so.
+pub fn keys_written(value: &[u8]) -> Option<u16> {
+    postcard::from_bytes(value).ok().map(|(_, _, count): (OutcomeRow, Suffix, u16)| count)
+}
+
 #[cfg(test)]
 mod tests {
     use tessera_model::{Epoch, Value, Verdict};
 
     use super::*;
 
-    fn row(epoch: u64, version: Option<Version>) -> Row {
+    fn row(epoch: u64, version: Option<Version>, keys: Option<u16>) -> Row {
         let digest = Some(postcard::from_bytes(&[7; 32]).unwrap());
         let row =
             OutcomeRow { digest, outcome: Recorded { verdict: Verdict::Committed, epoch: Epoch(epoch) } };
-        Row { value: Value::new(row.encode(version, &mut [0; BYTES_MAX])), version: Version::default() }
+        Row { value: Value::new(row.encode(version, keys, &mut [0; BYTES_MAX])), version: Version::default() }
     }
 
     #[test]
@@ -95,11 +110,16 @@ mod tests {
         let attempt =
             AttemptId { time: Timestamp(255), coordinator: NodeId(4), incarnation: IncarnationId(5) };
         let version = Some(Version { at: Timestamp(258), attempt });
-        let (old, new) = (row(9, None), row(9, version));
+        let (old, new) = (row(9, None, None), row(9, version, None));
         assert_eq!(*old.value, [&[1][..], &[7; 32], &[0, 9]].concat());
         assert_eq!(*new.value, [&*old.value, &[8, 0, 0, 0, 0, 0, 0, 1, 2, 3, 4, 5]].concat());
         assert_eq!([&old, &new].map(|row| recorded_version(&row.value)), [None, version]);
         assert_eq!(bar(Intent::Peek, Some(&old)), bar(Intent::Peek, Some(&new)));
+
+        let counted = row(9, version, Some(2));
+        assert_eq!(*counted.value, [&*new.value, &[2]].concat());
+        assert_eq!([&old, &new, &counted].map(|row| keys_written(&row.value)), [None, None, Some(2)]);
+        assert_eq!(recorded_version(&counted.value), version);
     }
 
     #[test]
@@ -110,6 +130,6 @@ mod tests {
             incarnation: IncarnationId(u32::MAX),
         };
         let version = Some(Version { at: Timestamp::MAX, attempt });
-        assert_eq!(recorded_version(&row(u64::MAX, version).value), version);
+        assert_eq!(recorded_version(&row(u64::MAX, version, Some(u16::MAX)).value), version);
     }
 }

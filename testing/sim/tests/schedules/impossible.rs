@@ -124,9 +124,9 @@ fn survives_a_copy(forge: impl Fn(&mut Piece)) -> Script {
 fn a_copy_with_an_outcome_row_that_does_not_decode_ends_no_node() {
     survives_a_copy(|piece| {
         if let Piece::Rows(rows, _) = piece {
-            // The row has 35 bytes and then a version of 12 to 16. Its first says that a digest follows.
+            // The row has 35 bytes, a version of 12 to 16, and a count of keys. Its first says that a digest follows.
             let mut bytes = rows.to_vec();
-            let row = bytes.windows(2).position(|start| matches!(start, [47..=51, 1])).unwrap();
+            let row = bytes.windows(2).position(|start| matches!(start, [48..=52, 1])).unwrap();
             bytes[row + 1] = 7;
             *rows = Opaque::new(bytes);
         }

@@ -39,6 +39,20 @@ fn a_body_has_the_steps_of_its_request_and_each_cell_once() {
 }
 
 #[test]
+fn every_share_of_a_home_says_how_many_keys_the_whole_transaction_writes() {
+    let put = |key| Operation::Put(Key::new(key), Value::new("value"));
+    let whole =
+        Body::from(transaction(vec![], vec![put("a"), put("z"), put("a"), Operation::Get(Key::new("b"))]));
+    let home = Span { start: Key::new("c"), end: Key::new("i") };
+    for body in [whole.clone(), whole.part_in(&home), Body::bundle(&[&whole], &home)] {
+        assert!(body.claims().map(|it| (it.home, it.keys_written)).eq([(&b"home"[..], Some(2))]));
+    }
+    let older = whole.clone().for_version(tessera_map::ClusterVersion::V9);
+    assert!(older.claim() == whole.claim().map(|claim| Claim { keys_written: None, ..claim }));
+    assert_eq!((older.bytes()[1], older.weight() + 2), (1, whole.weight()));
+}
+
+#[test]
 fn many_cells_are_numbered_like_few() {
     let gets = (0..200).map(|index| Operation::Get(Key::new((index % 50).to_string())));
     let body = Body::from(transaction(vec![], gets.collect()));

@@ -70,6 +70,8 @@ features! {
     has_scans_by_span since V10;
     /// A learner is sent no shares, and is not waited for, during a long copy.
     has_learners_aside since V10;
+    /// Replicas give their parts ahead of the decision, and a read within one range needs no round to confirm it.
+    has_early_parts since V10;
     /// The tail of a copy says whose writes it has, so that the end need not repeat them.
     has_effects_in_tails since V10;
     /// The map lists hot keys, whose transfers across ranges are forwarded to gatherers.

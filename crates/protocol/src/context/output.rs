@@ -1,7 +1,7 @@
 //! What a turn of the state machine leaves for the threads around it to do.
 
 use tessera_map::{Address, Refusal};
-use tessera_model::{Epoch, RangeId, Reply, Span, Ticket, Timestamp};
+use tessera_model::{Epoch, NodeId, RangeId, Reply, Span, Ticket, Timestamp};
 
 use crate::context::trace::Note;
 use crate::format::attempt::{Part, ShareId};
@@ -36,6 +36,8 @@ pub struct Output {
     pub frees_old_files: bool,
     /// For whoever checks a node from outside: the shares that it has evaluated, with their timestamps, and bundles with their parts.
     pub evaluated: Vec<(ShareId, Timestamp, Option<Part>)>,
+    /// Likewise, those that these replicas had evaluated ahead of a decision which this node has now reached (W14).
+    pub evaluated_early: Vec<(NodeId, ShareId, Timestamp, Option<Part>)>,
     /// For the log: the disputes that have begun or ended.
     pub disputes: Vec<(RangeId, Dispute)>,
     pub notes: Vec<Note>,
@@ -48,8 +50,8 @@ impl Output {
     pub(crate) fn join(&mut self, lane: Self) {
         #[rustfmt::skip]
         let Self {
-            envelopes, replies, changes, comparisons, journal, store, reads, bulk, bases, nows, evaluated, disputes,
-            notes, deferred_scans: None, shipping: None, frees_old_files: false, exit: None,
+            envelopes, replies, changes, comparisons, journal, store, reads, bulk, bases, nows, evaluated, evaluated_early,
+            disputes, notes, deferred_scans: None, shipping: None, frees_old_files: false, exit: None,
         } = lane else { unreachable!("what concerns the whole node is the member's business") };
         self.envelopes.extend(envelopes);
         self.replies.extend(replies);
@@ -62,6 +64,7 @@ impl Output {
         self.bases.extend(bases);
         self.nows.extend(nows);
         self.evaluated.extend(evaluated);
+        self.evaluated_early.extend(evaluated_early);
         self.disputes.extend(disputes);
         self.notes.extend(notes);
     }

@@ -85,6 +85,11 @@ impl Context {
             && silence >= self.timing.quiet_after((self.lag_of(node) + self.lag_of(self.me)) * 2)
     }
 
+    /// Its vote is worth waiting for.
+    pub fn is_prompt_voter(&self, node: NodeId) -> bool {
+        !self.node.links.liveness(node).is_some_and(Liveness::votes_late) && !self.is_quiet(node)
+    }
+
     /// The peers that have become quiet since the last call. All that waits for one can then go on at once, as if its
     /// connection had broken. This has no timer, since a node that waits for anything has turns.
     pub fn take_newly_quiet(&mut self) -> Nodes {

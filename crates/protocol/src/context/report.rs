@@ -24,6 +24,8 @@ pub enum Event {
     DelegatesBypassed,
     /// It has answered a write after one round trip, since the second part came with a vote.
     SecondedByForecast,
+    /// It has used a part that a replica gave ahead of the decision.
+    EarlyPart,
     /// A replica has stopped waiting for a delegate.
     DelegationCalledOff,
     Read,

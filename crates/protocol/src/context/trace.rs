@@ -90,12 +90,15 @@ impl Said {
             ToProposer::Accepted(..) => Self::Accepted,
             ToProposer::Abstains | ToProposer::Declines => Self::Abstention,
             ToProposer::Outbid(_) | ToProposer::Known(_) => Self::Recovery,
-            ToProposer::Confirmed(_) => Self::Confirmation,
+            ToProposer::Confirmed(_) | ToProposer::Unfenced => Self::Confirmation,
             ToProposer::Forecast(_) | ToProposer::Applied(_) => Self::Part,
             ToProposer::SecondhandPart(_) | ToProposer::SecondhandRuling(_) | ToProposer::Digest(_) => {
                 Self::Part
             }
-            ToProposer::Promise { .. } | ToProposer::RivalsAnnounced => Self::Other,
+            // An early part is noted when it counts.
+            ToProposer::Promise { .. } | ToProposer::RivalsAnnounced | ToProposer::EarlyPart(_) => {
+                Self::Other
+            }
         }
     }
 }

@@ -54,6 +54,7 @@ impl Coordinator {
         if let Some(range) = attempt.proposer.on_timeout(context, &attempt.shares.shares, resend) {
             attempt.failure = Some(Failure::Unreachable(range));
         }
+        attempt.ask_with_proposal(context);
         let pause =
             context.timing.vote_pause(age).max(context.timing.wide_round(attempt.shares.shares.len()));
         attempt.parts.retry(context, &attempt.shares.shares, resend);

@@ -207,6 +207,11 @@ impl<T: PartialEq + AsRef<Part>> Agreement<T> {
         self.generation
     }
 
+    /// Those whose parts are kept, and equal this one.
+    pub fn senders_of(&self, part: &T) -> impl Iterator<Item = NodeId> {
+        self.parts.iter().filter(move |(_, other)| other == part).map(|(node, _)| *node)
+    }
+
     /// The part that is believed.
     pub fn part(&self) -> Option<&T> {
         self.parts.first().filter(|_| self.is_reached).map(|(_, part)| part)

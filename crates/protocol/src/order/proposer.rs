@@ -152,6 +152,11 @@ impl Proposer {
         self.phase == Phase::Ended
     }
 
+    /// The timestamp that the slow path is getting accepted.
+    pub fn proposed(&self) -> Option<Timestamp> {
+        if let Phase::Accepting(Decision::Commit(at)) = self.phase { Some(at) } else { None }
+    }
+
     /// Whether it is still in the running, given that a replica has promised this ballot.
     pub fn can_go_on(&self, promised: Ballot) -> bool {
         self.phase != Phase::Ended && promised <= self.ballot
@@ -304,10 +309,7 @@ impl Proposer {
             context.count(Event::FastPath);
             return Some(self.decide(context, Decision::Commit(self.attempt.time)));
         }
-        let prompt = |node| {
-            !context.node.links.liveness(node).is_some_and(|voter| voter.votes_late())
-                && !context.is_quiet(node)
-        };
+        let prompt = |node| context.is_prompt_voter(node);
         if agreed && self.tallies.iter().flat_map(VoteCount::awaited).all(prompt) {
             return Some(Milestone::AwaitsLastVote);
         }

@@ -9,6 +9,8 @@ pub(super) struct Ticker {
     due_at: Option<Instant>,
     /// The time of the last timer that `tick_by` set. A replica asks for the same again whenever it falls idle.
     latest: Instant,
+    /// A tick is due then even if another comes first.
+    also_at: Option<Instant>,
 }
 
 impl Ticker {
@@ -17,6 +19,15 @@ impl Ticker {
         let is_set = at == self.latest && context.now() < at;
         if self.bring_forward(at) && !is_set {
             self.latest = at;
+            context.agenda.wake(at, Timer::Replica(range));
+        }
+    }
+
+    /// The same, for what a sooner tick would find not yet due, and then leave until the next usual one.
+    pub fn tick_at(&mut self, context: &mut Context, range: RangeId, at: Instant) {
+        self.tick_by(context, range, at);
+        if self.also_at < Some(at) {
+            self.also_at = Some(at);
             context.agenda.wake(at, Timer::Replica(range));
         }
     }
@@ -40,6 +51,6 @@ impl Ticker {
 
     /// Returns whether a tick is due. The node may still hold timers that an earlier tick has overtaken.
     pub fn fire(&mut self, now: Instant) -> bool {
-        self.due_at.take_if(|at| *at <= now).is_some()
+        self.due_at.take_if(|at| *at <= now).is_some() | self.also_at.take_if(|at| *at <= now).is_some()
     }
 }

@@ -108,6 +108,11 @@ impl LoneWitness {
                 self.watch_evaluation(scene, share.attempt);
             }
         }
+        for (from, share, ..) in output.evaluated_early.iter().filter(|it| scene.has(it.1.generation)) {
+            if Some(*from) == scene.world.machines[scene.wrong].node && !scene.is_repaired {
+                self.watch_evaluation(scene, share.attempt);
+            }
+        }
         self.watch_coordinator(scene, machine, output);
         self.watch_replicas(scene, machine, output);
     }

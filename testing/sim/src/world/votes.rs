@@ -112,9 +112,10 @@ impl World {
                 &Message::Proposer(id, ToProposer::Promise { ballot, vote: None, .. })
                     if self.may_withhold(from, id, ballot.round > 0) => {}
                 &Message::Proposer(id, ToProposer::Promise { vote, .. }) => self.hear_vote(from, id, vote)?,
-                Message::Share(id, ToShare::Decide(_) | ToShare::Delegated { .. }) => {
-                    self.monitor.polls.get_mut(id).into_iter().for_each(|poll| poll.is_over = true)
-                }
+                Message::Share(
+                    id,
+                    ToShare::Decide(_) | ToShare::Delegated { .. } | ToShare::Ruled { .. },
+                ) => self.monitor.polls.get_mut(id).into_iter().for_each(|poll| poll.is_over = true),
                 Message::Range(_, ToRange::Notice(notice)) => self.hear_notice(from, notice),
                 Message::Range(_, ToRange::Progress(progress)) => self.check_forgotten(from, progress)?,
                 Message::Range(_, ToRange::Subscribed { notices, .. }) => {

@@ -255,6 +255,7 @@ fn a_bundle_that_is_stuck_is_reported_with_the_ids_of_all_its_riders() {
 /// Each adds to `k0` if that holds at least so much. Returns whether the second's passed, and the verdicts.
 fn race(first: &[(i64, i64)], second: &[(i64, i64)]) -> (bool, Vec<Verdict>) {
     let mut cluster = bank();
+    lose_questions_for_early_parts(&mut cluster, 4);
     let doubt = cluster.hold_messages(|parcel, message| parcel.from.0 == 4 && decision(message));
     let mut calls = vec![];
     for (machine, uses, wait) in [(4, first, ms(2)), (5, second, ms(10))] {

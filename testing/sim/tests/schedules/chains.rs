@@ -75,7 +75,7 @@ fn a_resend_whose_id_expires_while_it_waits_for_its_bundle_does_not_run_again() 
         cluster.write(4, vec![], ["k0", "k1", "k2"].map(|key| Operation::Add(Key::new(key), amount)).into())
     };
     let payments = [10, 20].map(|amount| add(&mut cluster, amount));
-    let parts = cluster.hold_messages(|_, message| matches!(message, Message::Evaluated(..)));
+    let parts = cluster.hold_messages(|_, message| gives_part(message));
     cluster.run_for(ms(50));
     cluster.lift(parts);
     assert!(payments.iter().all(|&call| cluster.await_reply(call).is_ok()));

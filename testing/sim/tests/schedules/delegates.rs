@@ -113,9 +113,9 @@ fn has_finished(cluster: &Script, machine: u32) -> bool {
     cluster.node(machine).stuck(1).is_empty()
 }
 
-/// Three shares, three votes, two decisions, two parts, a ruling, and a word each way that a quorum has applied.
+/// Three shares, three votes, two parts, a ruling, and a word each way that a quorum has applied.
 #[test]
-fn a_transfer_takes_thirteen_packets_between_its_ranges() {
+fn a_transfer_takes_eleven_packets_between_its_ranges() {
     let mut cluster = two_ranges();
     let before = (detours(&cluster), cluster.count(Event::Applied));
     let between = watch(&mut cluster, |parcel, message| {
@@ -127,7 +127,7 @@ fn a_transfer_takes_thirteen_packets_between_its_ranges() {
     assert!((1..=6).all(|machine| has_finished(&cluster, machine)));
     assert_eq!(
         (between.get(), detours(&cluster), cluster.count(Event::Applied)),
-        (13, before.0, before.1 + 6)
+        (11, before.0, before.1 + 6)
     );
     cluster.finish();
 }
@@ -160,9 +160,11 @@ fn a_chain_of_writes_to_one_key_takes_no_round_trip_for_each() {
 fn a_replica_that_freezes_as_it_is_chosen_costs_no_timeout() {
     for frozen in [2, DELEGATE, SECONDER] {
         let mut cluster = two_ranges();
+        // It has voted, and its part waits for a fellow's notice.
         let (call, choice) = write_until(&mut cluster, move |parcel, message| {
-            parcel.to.0 == frozen && matches!(message, Message::Share(_, ToShare::Delegated { .. }))
+            parcel.to.0 == frozen && matches!(message, Message::Range(_, ToRange::Notice(_)))
         });
+        cluster.run_for(ms(1) / 4);
         cluster.pause(frozen, FORGETTING);
         cluster.lift(choice);
         assert_prompt(&mut cluster, call);
@@ -281,9 +283,7 @@ fn all_the_payments_of_a_coordinator_that_fails_are_released_at_once() {
     {
         let mut cluster = two_ranges();
         let delegated = cluster.count(Event::Delegated);
-        cluster.discard_messages(|parcel, message| {
-            parcel.to.0 == 7 && matches!(message, Message::Evaluated(..))
-        });
+        cluster.discard_messages(|parcel, message| parcel.to.0 == 7 && gives_part(message));
         pay(&mut cluster, 7, 0);
         cluster.run_for(ms(1));
         (0..50).for_each(|_| _ = pay(&mut cluster, 7, -1));
@@ -357,7 +357,8 @@ fn a_delegate_that_has_applied_is_no_quorum() {
     let mut cluster = settled(Plan { tallies: true, ..plan(&[RANGES[0], RANGES[1], &[7, 8, 9]]) });
     let applied = cluster.count(Event::Applied);
     cluster.withhold(1, &[7, 9], |message| {
-        pre_accept(message) || matches!(message, Message::Share(_, ToShare::Delegated { .. }))
+        pre_accept(message)
+            || matches!(message, Message::Share(_, ToShare::AskEarly { .. } | ToShare::Delegated { .. }))
     });
     cluster.commit(1, &["k0", "k1", "k2"]);
     cluster.run_for(FINISHING);
@@ -472,9 +473,7 @@ fn a_write_within_one_range_has_two_parts_after_four_packets() {
 fn a_spare_part_is_sent_as_soon_as_the_second_is_late() {
     for is_evaluated in [false, true] {
         let mut cluster = two_ranges();
-        cluster.discard_messages(|parcel, message| {
-            parcel.from.0 == 2 && matches!(message, Message::Evaluated(..))
-        });
+        cluster.discard_messages(|parcel, message| parcel.from.0 == 2 && gives_part(message));
         let call = cluster.append(if is_evaluated { 8 } else { 1 }, &["k0"]);
         assert_prompt(&mut cluster, call);
         cluster.finish();

@@ -62,9 +62,8 @@ fn a_trial_behind_an_add_in_doubt_stops_no_other_add() {
     restart(&mut cluster, &[1]);
     cluster.run_for(FORGETTING);
     cluster.plant(1, "k0", None);
-    let parts = cluster.hold_messages(|parcel, message| {
-        parcel.to.0 == 4 && parcel.from.0 != 1 && matches!(message, Message::Evaluated(..))
-    });
+    let parts = cluster
+        .hold_messages(|parcel, message| parcel.to.0 == 4 && parcel.from.0 != 1 && gives_part(message));
     cluster.get(4, &["k0", "k0/a"]);
     cluster.run_for(ms(10));
     leave_in_doubt(&mut cluster);

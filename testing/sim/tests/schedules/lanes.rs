@@ -264,7 +264,7 @@ fn a_read_that_came_in_a_forked_turn_is_left_to_the_replica_of_its_coordinator()
             Script::with(Plan { verifies_all_writes, versions: Versions::Newest, ..three_lanes() });
         commit_abreast(&mut cluster, 1);
         cluster.run_for(FORGETTING);
-        let results = watch(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));
+        let results = watch(&mut cluster, |_, message| gives_part(message));
         let read = cluster.get(1, &LISTS);
         assert!(cluster.await_reply(read).is_ok());
         cluster.run_for(ms(100));

@@ -154,9 +154,11 @@ fn a_range_that_stops_lagging_does_not_get_its_whole_line_at_once() {
     assert!(waiting(&cluster, Limit::Range) > 300);
     cluster.commit(COORDINATOR, &["k1"]);
     end_lag(&mut cluster);
-    while let before @ 1.. = waiting(&cluster, Limit::Range) {
+    let answered = |cluster: &Script| calls.iter().filter(|&&call| cluster.reply(call).is_some()).count();
+    while let (before @ 1.., earlier) = (waiting(&cluster, Limit::Range), answered(&cluster)) {
         cluster.run_for(ms(1));
-        assert!(before - waiting(&cluster, Limit::Range) < 150);
+        // Each answer frees its place, and widens the window by a quarter.
+        assert!(before - waiting(&cluster, Limit::Range) <= (answered(&cluster) - earlier) * 5 / 4 + 8);
     }
     all_commit(&mut cluster, &calls);
     cluster.finish();

@@ -10,7 +10,7 @@ use super::*;
 fn resumed(meanwhile: fn(&mut Script)) -> Script {
     let is_lost = |parcel: &Parcel, message: &Message| {
         let is_word = matches!(message, Message::Share(_, ToShare::Part(..) | ToShare::Applied { .. }));
-        is_word || parcel.from.0 == 1 && matches!(message, Message::Evaluated(..))
+        is_word || parcel.from.0 == 1 && gives_part(message)
     };
     lose_transfers(unattended_and_direct(&[&[1, 2, 3], &[4, 5, 6]]), 3, is_lost, meanwhile)
 }

@@ -138,8 +138,11 @@ fn a_learner_that_starts_long_before_the_others_still_waits_for_its_witness() {
     (1..=OPERATOR).filter(|&machine| machine != 4).for_each(|machine| cluster.crash(machine));
     cluster.roll_back(4);
     cluster.lift(absence);
+    // The last packet of 1 is still on its way, and would expose the old disk.
+    let loss = cluster.isolate(&[1]);
     cluster.start(4);
     cluster.run_for(ms(1500));
+    cluster.lift(loss);
     cluster.cut(&[1], &[2]);
     cluster.discard_messages(|parcel, message| parcel.from.0 == 1 && matches!(message, Message::Share(..)));
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));

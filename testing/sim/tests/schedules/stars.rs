@@ -135,6 +135,22 @@ fn no_other_rider_waits_for_a_spoke_that_is_lost_after_its_vote() {
     end(cluster, [180, 90, 80]);
 }
 
+/// `W14-spokes-unasked`. The hub has witnessed a later time, which the spokes learn of only from the question.
+#[test]
+fn a_star_needs_no_round_trip_after_its_decision() {
+    for lead_ms in [0, 5] {
+        let mut cluster = bank(layout());
+        warm_up(&mut cluster);
+        cluster.set_clock(1, lead_ms);
+        add(&mut cluster, 1, &[("k0", 0)]);
+        cluster.discard_messages(|_, message| matches!(message, Message::Evaluated(..)));
+        let calls = pay_busy_merchant(&mut cluster, [500, 20]);
+        assert!(calls.iter().all(|&call| cluster.await_wait(call) < ms(3)));
+        assert_eq!(calls.map(|call| verdict(&mut cluster, call)), [DECLINED, DONE]);
+        end(cluster, [120, 100, 80]);
+    }
+}
+
 #[test]
 fn a_rider_is_answered_although_the_one_whose_call_began_the_star_has_left() {
     let mut cluster = bank(layout());
@@ -155,9 +171,7 @@ fn a_spoke_that_must_do_without_its_delegate_costs_the_other_spokes_nothing() {
     let mut bypassed = 0;
     for mute in FIRST {
         let mut cluster = bank(layout());
-        cluster.discard_messages(move |parcel, it| {
-            parcel.from.0 == mute && matches!(it, Message::Evaluated(..))
-        });
+        cluster.discard_messages(move |parcel, it| parcel.from.0 == mute && gives_part(it));
         let direct = cluster.hold_messages(|parcel, message| {
             matches!(message, Message::Share(_, ToShare::Ask { .. }))
                 || SECOND.contains(&parcel.to.0) && matches!(message, Message::Share(_, ToShare::Decide(_)))
@@ -182,9 +196,7 @@ fn a_star_is_finished_unasked_although_one_spoke_was_done_before_its_hub_had_the
         warm_up(&mut cluster);
         cluster.run_for(ms(1));
         let mute = if is_direct { FIRST[0] } else { 0 };
-        cluster.discard_messages(move |parcel, it| {
-            parcel.from.0 == mute && matches!(it, Message::Evaluated(..))
-        });
+        cluster.discard_messages(move |parcel, it| parcel.from.0 == mute && gives_part(it));
         let ruling = hold_ruling_of_hub(&mut cluster);
         let asks = cluster.hold_messages(|_, it| matches!(it, Message::Share(_, ToShare::Ask { .. })));
         assert_eq!(pay_busy_merchant(&mut cluster, [10, 20]).map(|it| verdict(&mut cluster, it)), [DONE; 2]);

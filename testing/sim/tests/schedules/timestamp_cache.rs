@@ -46,7 +46,8 @@ fn a_vote_that_completed_the_fast_path_is_recollected() {
 #[test]
 fn a_vote_for_the_id_is_recollected_though_one_of_five_is_cut_off() {
     let mut cluster = after_a_write(Script::new(6, &[&[1, 2, 3, 4, 5]]), 6);
-    cluster.isolate(&[5]);
+    // The coordinator's last packet is still on its way, and would expose the old disk.
+    cluster.isolate(&[5, 6]);
     [1, 3, 4, 6].into_iter().for_each(|machine| cluster.crash(machine));
     cluster.roll_back(2);
     cluster.withhold(6, &[4], nothing);

@@ -152,7 +152,7 @@ fn large_results_leave_no_faster_than_they_are_read_and_none_is_lost() {
     let mut cluster = with_large_lists(tight(), 1);
     cluster.delay(COORDINATOR, ms(15));
     let reads: Vec<_> = (0..100).map(|_| cluster.get(COORDINATOR, &[&list(0)])).collect();
-    let most = most_sent(&mut cluster, |message| matches!(message, Message::Evaluated(..)));
+    let most = most_sent(&mut cluster, gives_part);
     assert!((1..=32).contains(&most), "{most} results left at once");
     assert_committed(&mut cluster, reads);
     cluster.finish();

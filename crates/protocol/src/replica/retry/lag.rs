@@ -29,12 +29,7 @@ pub(super) fn lateness(
     if evidence.group.is_system() || context.silence(coordinator) == Duration::MAX {
         return Lateness::Unexplained(age);
     }
-    let ranges =
-        || route.partners(id.generation).chain([id.generation]).filter_map(|id| context.map.electorate(id));
-    let lag = ranges().map(|range| context.quorum_lag(range)).fold(context.lag_of(context.me), Ord::max);
-    let is_lost = context.is_quiet(coordinator);
-    let lag = if is_lost { Duration::ZERO } else { lag };
-    let explained = timing.explained_age(lag.max(reported_lag(context, id, route, work)));
+    let (is_lost, explained) = (context.is_quiet(coordinator), explained_age(context, id, route, work));
     if age < explained {
         return Lateness::Excused((explained - age).min(timing.crowding_memory()));
     }
@@ -44,7 +39,8 @@ pub(super) fn lateness(
             || outlook.scans() > 0
             || evidence.executor.is_contended(context, &work.execution)
     };
-    let is_crowded = || ranges().flat_map(Electorate::holders).any(|&node| context.is_crowded(node));
+    let is_crowded =
+        || ranges(context, id, route).flat_map(Electorate::holders).any(|&node| context.is_crowded(node));
     let is_harmless = (age < timing.held_age() || age < timing.harmless_age() && is_crowded())
         && !context.is_disturbed_since(work.since)
         && !is_lost
@@ -54,6 +50,17 @@ pub(super) fn lateness(
     } else {
         Lateness::Unexplained(age - explained)
     }
+}
+
+pub(super) fn explained_age(context: &Context, id: ShareId, route: &Route, work: &Work) -> Duration {
+    let lags = ranges(context, id, route).map(|range| context.quorum_lag(range));
+    let lag = lags.fold(context.lag_of(context.me), Ord::max);
+    let lag = if context.is_quiet(id.attempt.coordinator) { Duration::ZERO } else { lag };
+    context.timing.explained_age(lag.max(reported_lag(context, id, route, work)))
+}
+
+fn ranges<'a>(context: &'a Context, id: ShareId, route: &'a Route) -> impl Iterator<Item = &'a Electorate> {
+    route.partners(id.generation).chain([id.generation]).filter_map(|id| context.map.electorate(id))
 }
 
 /// What the coordinator has said of another range. It lapses as any word of lag does, or once that range has spoken for itself.

@@ -6,7 +6,7 @@ use super::{FETCHES_FEW, State, Streams};
 use crate::context::Context;
 use crate::format::attempt::ShareId;
 use crate::format::message::{Message, Notice, ToRange, ToShare};
-use crate::replica::executor::Executor;
+use crate::replica::executor::{Executor, Forecast};
 use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
 use crate::replica::records::Records;
@@ -69,7 +69,7 @@ impl Listener<'_> {
         let is_decided = record.decision.is_some();
         let Some(work) = record.work_mut() else { return true };
         work.witnesses.add(from, at);
-        if is_decided && work.execution.is_queued() {
+        if (is_decided || work.execution.forecast == Forecast::OwedEarly) && work.execution.is_queued() {
             Executor::warm(context, record);
             self.executor.wake(id);
         }

@@ -259,7 +259,9 @@ fn take_copies_in_any_order(usual_seeds: u64, meanwhile: fn(&mut Script)) {
             let generation = cluster.map().range(RangeId(range)).unwrap().current[0].id;
             cluster.discard_messages(move |_, message| match message {
                 Message::Share(id, ToShare::Part(from, ..)) => [id.generation, *from].contains(&generation),
-                Message::Evaluated(id, ..) => id.generation == generation,
+                Message::Evaluated(id, ..) | Message::Proposer(id, ToProposer::EarlyPart(_)) => {
+                    id.generation == generation
+                }
                 _ => false,
             })
         }));

@@ -79,7 +79,7 @@ fn a_frozen_delegate_holds_up_no_writer_at_the_third_replica() {
 fn a_coordinator_that_freezes_before_its_ruling_holds_up_no_read_of_one_cell() {
     for reader in 4..=6 {
         let mut cluster = two_ranges();
-        write_until(&mut cluster, |_, message| matches!(message, Message::Evaluated(..)));
+        write_until(&mut cluster, |_, message| gives_part(message));
         assert_read_promptly(cluster, 1, reader);
     }
 }

@@ -144,7 +144,7 @@ fn a_spoke_ends_a_star_that_its_hub_has_forgotten_or_left_behind_in_a_move() {
 
 /// Whole packets are lost, so the coordinator sees the gaps.
 fn lose_parts_of(cluster: &mut Script, machines: [u32; 2]) {
-    let is_part = |message| matches!(message, Message::Evaluated(..));
+    let is_part = |message| gives_part(&message);
     cluster
         .discard(move |parcel| machines.contains(&parcel.from.0) && parcel.envelope.messages().any(is_part));
 }

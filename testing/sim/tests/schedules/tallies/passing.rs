@@ -13,6 +13,7 @@ fn send(cluster: &mut Script, machine: u32, (tests, delta): Use) -> usize {
 /// T has committed, but its replicas do not hear so until U has had time to pass. Returns whether it did, and both verdicts.
 fn race(first: Use, second: Use) -> (bool, [Verdict; 2]) {
     let mut cluster = bank(&[&[1, 2, 3]], 1 << 20);
+    lose_questions_for_early_parts(&mut cluster, 4);
     let doubt = cluster.hold_messages(|parcel, message| parcel.from.0 == 4 && decision(message));
     let first = send(&mut cluster, 4, first);
     cluster.run_for(ms(2));

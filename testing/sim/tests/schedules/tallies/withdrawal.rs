@@ -133,8 +133,7 @@ impl StuckRead {
     /// T commits, and 3 evaluates R. That has T without U, so the reference model would fit its answer into no order.
     fn finish(self) {
         let Self { mut cluster, read, slow } = self;
-        let results = cluster
-            .hold_messages(|parcel, message| parcel.to.0 == 4 && matches!(message, Message::Evaluated(..)));
+        let results = cluster.hold_messages(|parcel, message| parcel.to.0 == 4 && gives_part(message));
         cluster.lift(slow);
         cluster.run_until(|cluster| !cluster.held(results).is_empty());
         assert_eq!(cluster.reply(read), None);
@@ -212,6 +211,62 @@ fn an_attempt_that_writes_elsewhere_is_not_withdrawn() {
     assert_eq!(cluster.reply(behind), None);
     cluster.lift(doubt);
     assert_eq!(verdict(&mut cluster, payment), Verdict::Committed);
+    cluster.finish();
+}
+
+fn is_confirm(message: &Message) -> bool {
+    matches!(message, Message::Share(_, ToShare::Confirm))
+}
+
+/// `Q6-unfenced-across-ranges`. A writer could pass the read in one range and be answered, and a later one then come before it
+/// in the other.
+#[test]
+fn only_a_read_across_ranges_takes_a_round_trip_to_be_confirmed() {
+    let get = |key: &str| Operation::Get(Key::new(key));
+    let scan = Operation::Scan(Scan { span: Span::of_prefix(b"k0."), limit: 10, reverse: false });
+    for (operations, is_asked) in
+        [([get("k0"), get("k0.other")], false), ([get("k0"), scan], false), ([get("k0"), get("k1")], true)]
+    {
+        let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+        let questions = cluster.hold_messages(|_, message| is_confirm(message));
+        let transaction = Transaction { id: None, guards: vec![], operations: operations.into() };
+        let read = cluster.submit(4, Request::Transact(transaction));
+        cluster.run_for(ms(10));
+        assert_eq!(
+            (cluster.reply(read).is_none(), !cluster.held(questions).is_empty()),
+            (is_asked, is_asked)
+        );
+        cluster.finish();
+    }
+}
+
+/// `Q6-unfenced-always`, `Q6-unfenced-anyone`. Only 1 has fenced R. The results are its own and those of 2, while 3 has said
+/// only that it has not fenced R.
+#[test]
+fn a_read_is_confirmed_unasked_only_by_a_quorum_that_sent_its_results_unfenced() {
+    let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+    let doubt = leave_in_doubt(&mut cluster);
+    let read = cluster.get(4, &["k0", "k0.other"]);
+    cluster.run_for(ms(2));
+    cluster.discard_messages(|parcel, message| {
+        parcel.to.0 != 1 && matches!(message, Message::Share(_, ToShare::HoldsUp))
+            || parcel.from.0 == 3 && parcel.to.0 == 4 && gives_part(message)
+    });
+    let fence = cluster.hold_messages(|parcel, message| {
+        let is_of_reads = matches!(message, Message::Range(_, ToRange::Notice(Notice::Fenced { fence, .. })) if fence.scans.0 > 0);
+        parcel.from.0 == 1 && is_of_reads
+    });
+    add(&mut cluster, 2, &[("k0", 20)]);
+    cluster.run_until(|cluster| !cluster.held(fence).is_empty());
+    let last = cluster
+        .hold_messages(|parcel, message| (parcel.from.0, parcel.to.0) == (1, 4) && gives_part(message));
+    let questions = cluster.hold_messages(|_, message| is_confirm(message));
+    cluster.lift(doubt);
+    cluster.run_until(|cluster| !cluster.held(last).is_empty());
+    cluster.run_for(ms(100));
+    cluster.lift(last);
+    cluster.run_for(ms(1));
+    assert!(cluster.reply(read).is_none() && !cluster.held(questions).is_empty());
     cluster.finish();
 }
 

@@ -60,7 +60,7 @@ fn added_replicas_make_no_money() {
 #[test]
 fn a_move_ends_although_no_page_is_compared() {
     let mut cluster = funded(unattended(&RANGES));
-    cluster.discard_messages(|parcel, message| parcel.to.0 == 7 && matches!(message, Message::Evaluated(..)));
+    cluster.discard_messages(|parcel, message| parcel.to.0 == 7 && gives_part(message));
     cluster.hang_chunks(3, ms(15_000));
     move_range(&mut cluster, 1, 3, 7);
     assert_balance(&cluster, &[7], PAYER, "10");

@@ -1,0 +1,85 @@
+//! W14: giving a part ahead of the decision.
+//!
+//! Of all that makes an attempt ready, only its timestamp needs the decision. A certificate shows everything that can commit
+//! before some time, whatever becomes of the attempt itself (R5). So a replica that has one for the time that is proposed
+//! finds just what it would find after a decision for that time. It keeps the evaluation, and writes nothing until then.
+
+use tessera_model::Timestamp;
+
+use super::run::{Pinned, is_heavy};
+use super::{Execution, Executor, Forecast, Stage};
+use crate::context::Context;
+use crate::context::slots::Need;
+use crate::evaluate::{Evaluation, Findings};
+use crate::format::attempt::{Share, ShareId};
+use crate::format::check::Check;
+use crate::format::message::{Message, ToProposer};
+use crate::format::voice::Voice;
+use crate::replica::floors::FloorTracker;
+use crate::replica::group::Group;
+use crate::replica::records::Work;
+
+impl Executor {
+    /// `at` is the highest timestamp that the replica has witnessed for the attempt, which is undecided here.
+    pub(super) fn give_early_part(
+        &mut self,
+        context: &mut Context,
+        (group, floors): (&Group, &FloorTracker),
+        share: &Share,
+        work: &mut Work,
+        at: Timestamp,
+    ) {
+        let (id, execution) = (share.id, &mut work.execution);
+        let Some(place) = execution.place else { return };
+        if !work.witnesses.certify(group.electorate(id.generation), at)
+            || floors.awaits_handover(group, Some(id.generation))
+        {
+            return;
+        }
+        let (footprint, coordinator) = (&execution.footprint, id.attempt.coordinator);
+        // Until the decision the attempt stands at its id, so its turn at a later time is sure only if nothing waits at all.
+        let is_fit = self.voice(id) == Voice::Witness && !self.is_contended(context, execution);
+        if is_fit
+            && !context.slots.load_share(&mut context.reads, footprint, share.body.rider_count(), Need::Now)
+        {
+            return;
+        }
+        execution.forecast = Forecast::None;
+        if is_fit && !is_heavy(context, group, share, || context.slots.read_bytes(footprint)) {
+            let (mut findings, inputs) = (Findings::default(), Pinned::new(&context.slots, footprint, place));
+            let evaluation =
+                Evaluation::new(&context.map, share, share.version(at), &inputs, Some(&mut findings));
+            let part = &evaluation.part;
+            if part.answer_bytes() <= context.limits.light_bytes() && share.has_room_for(part) {
+                let early = ToProposer::EarlyPart(Box::new((at, part.clone(), findings.results)));
+                context.send(coordinator, Message::Proposer(id, early));
+                (execution.stage, execution.forecast) = (Stage::Early(evaluation, at), Forecast::Given);
+                return;
+            }
+        }
+        context.send(coordinator, Message::Proposer(id, ToProposer::Declines));
+    }
+
+    /// Call it when the attempt has become ready at this time. If it was evaluated early for that, it need not be again.
+    pub(super) fn adopt_early_part(
+        &self,
+        context: &mut Context,
+        share: &Share,
+        execution: &mut Execution,
+        at: Timestamp,
+        check: &mut Check,
+    ) {
+        if let Stage::Early(evaluation, time) = std::mem::replace(&mut execution.stage, Stage::Ready)
+            && time == at
+        {
+            execution.waits_for(context, share.id, None);
+            self.note_evaluation(context, share, execution, (at, &evaluation), check);
+            execution.stage = Stage::Evaluated(evaluation, None);
+        }
+    }
+
+    pub fn owe_early_part(&mut self, id: ShareId, execution: &mut Execution) {
+        execution.forecast = Forecast::OwedEarly;
+        self.wake(id);
+    }
+}

@@ -114,7 +114,7 @@ pub fn plan(map: &Map, is_down: &dyn Fn(NodeId) -> bool) -> Vec<Change> {
 /// It does not undo the moves that began after the epoch `recent_after`.
 pub fn steer(map: &Map, seed: u64, has_lasted: &dyn Fn(Strain) -> bool, recent_after: Epoch) -> Vec<Change> {
     let autopilot = map.settings().autopilot;
-    let mut ledger = Ledger::open(map, &|_| false).with_seed(seed);
+    let mut ledger = Ledger::open(map, &|_| false).at_leisure().with_seed(seed);
     ledger.recent_after = recent_after;
     let welcoming = ledger.accounts.iter().any(|account| account.is_joining() && account.takes_ranges());
     if welcoming || outage(map).is_some() {

@@ -34,8 +34,9 @@ pub(super) struct Account<'a> {
     pub is_at_ease: bool,
     /// A range is leaving it for its load.
     pub is_shedding: bool,
-    /// Moves that have it as their learner.
+    /// Moves towards it, and those of them that have yet to give it a vote.
     pub arriving: usize,
+    pub learning: usize,
     /// Copies of which it may be the source.
     pub sending: usize,
     pub succession: Succession,

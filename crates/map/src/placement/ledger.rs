@@ -21,6 +21,10 @@ pub(super) const MOVES_PER_PLAN: usize = 32;
 /// a node may be a possible source this many times as often as it may be a learner.
 const SOURCES_PER_COPY: usize = 2;
 
+/// After its copy a move only waits for fences and epochs, which for a small range is most of its time. So a node may have
+/// this many times as many moves as copies.
+const MOVES_PER_COPY: usize = 8;
+
 /// Up to this many nodes, most pairs share a range whatever is done, and evenness alone counts.
 const SMALL_CLUSTER: usize = 16;
 
@@ -72,6 +76,7 @@ pub(super) struct Ledger<'a> {
     /// The ranges that are next to be merged.
     pub paired: BTreeSet<RangeId>,
     moves_per_node: usize,
+    moves_per_copy: usize,
     moves_per_plan: usize,
     seed: u64,
     /// How many ranges this plan has added to each replica set.
@@ -115,6 +120,7 @@ impl<'a> Ledger<'a> {
                 is_at_ease: false,
                 is_shedding: false,
                 arriving: 0,
+                learning: 0,
                 sending: 0,
                 succession: if lost && !down { Succession::Awaited } else { Succession::Anyone },
                 peers: OnceCell::new(),
@@ -158,6 +164,7 @@ impl<'a> Ledger<'a> {
             limits,
             paired: BTreeSet::new(),
             moves_per_node: map.settings().moves_per_node,
+            moves_per_copy: MOVES_PER_COPY,
             moves_per_plan: MOVES_PER_PLAN,
             seed: map.epoch().0,
             set_changes: BTreeMap::new(),
@@ -181,6 +188,11 @@ impl<'a> Ledger<'a> {
     /// For looking ahead to the end of all moves.
     pub fn without_caps(self) -> Self {
         Self { moves_per_node: usize::MAX, moves_per_plan: usize::MAX, ..self }
+    }
+
+    /// For moves that nothing forces. Each keeps its slot until it has ended.
+    pub fn at_leisure(self) -> Self {
+        Self { moves_per_copy: 1, ..self }
     }
 
     pub fn with_seed(self, seed: u64) -> Self {
@@ -284,7 +296,8 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn can_receive(&self, account: &Account) -> bool {
-        account.arriving < self.moves_per_node
+        account.learning < self.moves_per_node
+            && account.arriving < self.moves_per_node.saturating_mul(self.moves_per_copy)
     }
 
     pub fn can_send(&self, account: &Account) -> bool {
@@ -340,6 +353,7 @@ impl<'a> Ledger<'a> {
     fn occupy(&mut self, range: &Range, learner: NodeId) {
         self.account(learner).arriving += 1;
         if matches!(range.step(), None | Some(Step::Copying)) {
+            self.account(learner).learning += 1;
             range.replicas().iter().for_each(|&node| self.account(node).sending += 1);
         }
     }

@@ -4,7 +4,7 @@ use tessera_map::placement::{Obstacle, drain_obstacles, drain_plan};
 use tessera_map::{Change, Labels, Reason, Refusal, SettingsChange, Standing};
 use tessera_model::NodeId;
 
-use crate::cluster::{Cluster, candidate, key};
+use crate::cluster::{Cluster, candidate, key, progress};
 
 const FIRST: NodeId = NodeId(1);
 
@@ -28,6 +28,19 @@ fn joining_nodes_get_their_share_with_hardly_a_move_to_spare() {
         let mean = ranges * 3 / cluster.staying().len();
         assert!(cluster.spread() <= (mean / 10).max(1), "{nodes}+{more}: {} at {mean}", cluster.spread());
     }
+}
+
+#[test]
+fn a_move_gives_its_slot_back_after_the_copy_but_those_that_never_settle_are_bounded() {
+    let mut cluster = Cluster::found(6, 3, 600, 3);
+    cluster.join(0);
+    let mut under_way = Vec::new();
+    while cluster.follow_plan() {
+        under_way.push(cluster.map.moving().count());
+        let copying = cluster.map.moving().filter(|range| range.learners().next().is_some());
+        assert!(cluster.offer(&Vec::from_iter(copying.filter_map(|range| progress(range)))));
+    }
+    assert_eq!(under_way, [4, 8, 12, 16, 20, 24, 28, 32]);
 }
 
 #[test]

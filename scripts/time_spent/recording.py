@@ -19,7 +19,9 @@ Sample = dict[str, Counters]
 
 MACHINE = "machine"
 STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-WANTED = re.compile(r"tessera_((stage|wait|request_duration)_seconds|envelopes_sent|peer_bytes_sent|turn)")
+WANTED = re.compile(
+    r"tessera_((stage|wait|request_duration)_seconds|envelopes_sent|peer_bytes_sent|turn|events_total)"
+)
 
 
 def nodes() -> Iterator[tuple[Path, str]]:

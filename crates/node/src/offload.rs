@@ -3,6 +3,9 @@
 //! A node answers soonest, and with the least CPU, when one thread reads its packets, runs the turn
 //! and writes the replies. But that thread is also the node's limit. Connections are a fifth of its work in a
 //! small cluster, and can be several cores' worth on a hot node with hundreds of peers (journal/socket-threads.md).
+//!
+//! Only the time on a core counts. Turns are also long where threads wait for one, and another thread then adds
+//! wake-ups and gains no core (journal/crowded-nodes.md).
 
 use std::time::{Duration, Instant};
 
@@ -37,10 +40,12 @@ impl Offload {
         Self { lanes: lanes as u32, short: Load::new(now), long: Load::new(now) }
     }
 
-    pub fn after_turn(&mut self, start: Instant, end: Instant, process: &Process) {
+    pub fn after_turn(&mut self, start: Instant, end: Instant, running_share: f64, process: &Process) {
         let pool = process.peers.pool();
         let threads = pool.threads();
-        let wanted = self.wanted(start, end, threads, || pool.take_busy_time());
+        let wanted = self.wanted((end - start).mul_f64(running_share), end, threads, || {
+            pool.take_busy_time().mul_f64(running_share)
+        });
         let wanted = wanted.min(process.options.resources.peer_threads);
         if wanted != threads && pool.set_threads(wanted).is_ok() {
             process.meters.add(Meter::Offloads, wanted.saturating_sub(threads));
@@ -49,7 +54,7 @@ impl Offload {
 
     fn wanted(
         &mut self,
-        start: Instant,
+        turn: Duration,
         end: Instant,
         threads: usize,
         on_connections: impl FnOnce() -> Duration,
@@ -58,7 +63,7 @@ impl Offload {
         let on_connections = if is_due { on_connections() } else { Duration::ZERO };
         for load in [&mut self.short, &mut self.long] {
             load.turns += 1;
-            load.in_turns += end - start;
+            load.in_turns += turn;
             load.on_connections += on_connections;
         }
         if is_due && self.short.restart(end).needs_more_than(threads, self.lanes, end) {
@@ -114,7 +119,7 @@ mod tests {
             while now < until {
                 now += turn;
                 let busy = || (now - std::mem::replace(&mut asked, now)).mul_f64(cores_on_connections);
-                let wanted = offload.wanted(now - turn, now, threads, busy);
+                let wanted = offload.wanted(turn, now, threads, busy);
                 seen.extend(Some(wanted).filter(|_| std::mem::replace(&mut threads, wanted) != wanted));
             }
             seen

@@ -114,6 +114,12 @@ func (c *Client) Put(ctx context.Context, key string, value []byte) error {
 	return err
 }
 
+// PutFor sets a key's value for a while, as [Transaction.PutFor] does.
+func (c *Client) PutFor(ctx context.Context, key string, value []byte, keepFor time.Duration) error {
+	_, err := c.commit(ctx, NewTransaction().PutFor(key, value, keepFor))
+	return err
+}
+
 // Delete removes a key.
 func (c *Client) Delete(ctx context.Context, key string) error {
 	_, err := c.commit(ctx, NewTransaction().Delete(key))

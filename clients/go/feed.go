@@ -68,6 +68,8 @@ type FeedWrite struct {
 	Key     string
 	Value   []byte
 	Deleted bool
+	// Expires is when the row goes, unless it is zero. The feed has no write for that.
+	Expires time.Time
 }
 
 // Follow yields the change feed from any of these servers of `tessera feed serve`, and goes on from the same
@@ -180,7 +182,7 @@ func readBatch(batch *pb.FeedBatch) FeedBatch {
 	for i, told := range batch.Transactions {
 		writes := make([]FeedWrite, len(told.Writes))
 		for j, write := range told.Writes {
-			writes[j] = FeedWrite{string(write.Key), write.Value, write.Value == nil}
+			writes[j] = FeedWrite{string(write.Key), write.Value, write.Value == nil, expiry(write.ExpiresUnixMs)}
 		}
 		var unique uuid.UUID
 		copy(unique[:], told.Id.GetUuid())

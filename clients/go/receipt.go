@@ -43,6 +43,15 @@ type Entry struct {
 	Value []byte
 	// Version is the greatest of the transactions that wrote the key.
 	Version Version
+	// Expires is when the row goes. It is zero if the row is kept for good.
+	Expires time.Time
+}
+
+func expiry(unixMs uint64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(unixMs))
 }
 
 // Int returns the value as an integer. A nil entry counts as 0, as an absent key does.
@@ -117,7 +126,7 @@ func readReceipt(id *RequestID, response *pb.TransactResponse) (Receipt, error) 
 	for i, result := range response.Results {
 		entries := make([]Entry, len(result.Entries))
 		for j, entry := range result.Entries {
-			entries[j] = Entry{string(entry.Key), entry.Value, Version(entry.Version)}
+			entries[j] = Entry{string(entry.Key), entry.Value, Version(entry.Version), expiry(entry.ExpiresUnixMs)}
 		}
 		receipt.Results[i] = Result{entries, result.More}
 	}

@@ -116,6 +116,13 @@ func (t *Transaction) Put(key string, value []byte) *Transaction {
 	return t.write(3, key, data(2, value))
 }
 
+// PutFor is a put whose row goes by itself, a little after keepFor. Until then an add or an append to it
+// fails, and a plain put keeps it for good.
+func (t *Transaction) PutFor(key string, value []byte, keepFor time.Duration) *Transaction {
+	ms := (uint64(max(0, keepFor)) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
+	return t.write(7, key, data(2, value), integer(3, ms))
+}
+
 // Delete removes a key.
 func (t *Transaction) Delete(key string) *Transaction {
 	return t.write(4, key)

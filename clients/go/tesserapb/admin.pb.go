@@ -4894,6 +4894,7 @@ type StoredRow struct {
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	Version       []byte                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	ExpiresUnixMs uint64                 `protobuf:"varint,4,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4947,6 +4948,13 @@ func (x *StoredRow) GetVersion() []byte {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *StoredRow) GetExpiresUnixMs() uint64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
 }
 
 type FlawsRequest struct {
@@ -7047,11 +7055,12 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\\\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x84\x01\n" +
 	"\tStoredRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\fR\aversionB\b\n" +
+	"\aversion\x18\x03 \x01(\fR\aversion\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x04 \x01(\x04R\rexpiresUnixMsB\b\n" +
 	"\x06_value\"?\n" +
 	"\fFlawsRequest\x12/\n" +
 	"\areplica\x18\x01 \x01(\v2\x15.tessera.v1.ReplicaIdR\areplica\"\xc5\x01\n" +

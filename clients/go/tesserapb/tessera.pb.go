@@ -371,6 +371,7 @@ type Operation struct {
 	//	*Operation_Delete
 	//	*Operation_Add
 	//	*Operation_Append
+	//	*Operation_TimedPut
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -467,6 +468,15 @@ func (x *Operation) GetAppend() *Append {
 	return nil
 }
 
+func (x *Operation) GetTimedPut() *TimedPut {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_TimedPut); ok {
+			return x.TimedPut
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -495,6 +505,10 @@ type Operation_Append struct {
 	Append *Append `protobuf:"bytes,6,opt,name=append,proto3,oneof"`
 }
 
+type Operation_TimedPut struct {
+	TimedPut *TimedPut `protobuf:"bytes,7,opt,name=timed_put,json=timedPut,proto3,oneof"`
+}
+
 func (*Operation_Get) isOperation_Kind() {}
 
 func (*Operation_Scan) isOperation_Kind() {}
@@ -506,6 +520,8 @@ func (*Operation_Delete) isOperation_Kind() {}
 func (*Operation_Add) isOperation_Kind() {}
 
 func (*Operation_Append) isOperation_Kind() {}
+
+func (*Operation_TimedPut) isOperation_Kind() {}
 
 type Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -603,6 +619,104 @@ func (x *Put) GetValue() []byte {
 	return nil
 }
 
+type TimedPut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Types that are valid to be assigned to Lifetime:
+	//
+	//	*TimedPut_KeepForMs
+	//	*TimedPut_ExpiresUnixMs
+	Lifetime      isTimedPut_Lifetime `protobuf_oneof:"lifetime"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimedPut) Reset() {
+	*x = TimedPut{}
+	mi := &file_tessera_v1_tessera_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimedPut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimedPut) ProtoMessage() {}
+
+func (x *TimedPut) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_tessera_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimedPut.ProtoReflect.Descriptor instead.
+func (*TimedPut) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TimedPut) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TimedPut) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *TimedPut) GetLifetime() isTimedPut_Lifetime {
+	if x != nil {
+		return x.Lifetime
+	}
+	return nil
+}
+
+func (x *TimedPut) GetKeepForMs() uint64 {
+	if x != nil {
+		if x, ok := x.Lifetime.(*TimedPut_KeepForMs); ok {
+			return x.KeepForMs
+		}
+	}
+	return 0
+}
+
+func (x *TimedPut) GetExpiresUnixMs() uint64 {
+	if x != nil {
+		if x, ok := x.Lifetime.(*TimedPut_ExpiresUnixMs); ok {
+			return x.ExpiresUnixMs
+		}
+	}
+	return 0
+}
+
+type isTimedPut_Lifetime interface {
+	isTimedPut_Lifetime()
+}
+
+type TimedPut_KeepForMs struct {
+	KeepForMs uint64 `protobuf:"varint,3,opt,name=keep_for_ms,json=keepForMs,proto3,oneof"`
+}
+
+type TimedPut_ExpiresUnixMs struct {
+	ExpiresUnixMs uint64 `protobuf:"varint,4,opt,name=expires_unix_ms,json=expiresUnixMs,proto3,oneof"`
+}
+
+func (*TimedPut_KeepForMs) isTimedPut_Lifetime() {}
+
+func (*TimedPut_ExpiresUnixMs) isTimedPut_Lifetime() {}
+
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -612,7 +726,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[6]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +738,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[6]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +751,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{6}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -658,7 +772,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[7]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +784,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[7]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +797,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{7}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Add) GetKey() []byte {
@@ -717,7 +831,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[8]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +843,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[8]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +856,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{8}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Append) GetKey() []byte {
@@ -771,7 +885,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[9]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +897,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[9]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +910,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{9}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Scan) GetStart() []byte {
@@ -839,7 +953,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[10]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +965,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[10]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +978,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{10}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -906,7 +1020,7 @@ type TransactResponse struct {
 
 func (x *TransactResponse) Reset() {
 	*x = TransactResponse{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[11]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1032,7 @@ func (x *TransactResponse) String() string {
 func (*TransactResponse) ProtoMessage() {}
 
 func (x *TransactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[11]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1045,7 @@ func (x *TransactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactResponse.ProtoReflect.Descriptor instead.
 func (*TransactResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{11}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransactResponse) GetOutcome() *Outcome {
@@ -965,7 +1079,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[12]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1091,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[12]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1104,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{12}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OperationResult) GetEntries() []*Entry {
@@ -1012,13 +1126,14 @@ type Entry struct {
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Version       []byte                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	ExpiresUnixMs uint64                 `protobuf:"varint,4,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[13]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1145,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[13]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1158,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{13}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -1067,6 +1182,13 @@ func (x *Entry) GetVersion() []byte {
 	return nil
 }
 
+func (x *Entry) GetExpiresUnixMs() uint64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
 type GetOutcomeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *RequestId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1077,7 +1199,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[14]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1211,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[14]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1224,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{14}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOutcomeRequest) GetId() *RequestId {
@@ -1128,7 +1250,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[15]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1262,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[15]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1275,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{15}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -1172,7 +1294,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[16]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1306,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[16]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1319,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{16}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RequestBatch) GetRequests() []*TaggedRequest {
@@ -1219,7 +1341,7 @@ type TaggedRequest struct {
 
 func (x *TaggedRequest) Reset() {
 	*x = TaggedRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[17]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1353,7 @@ func (x *TaggedRequest) String() string {
 func (*TaggedRequest) ProtoMessage() {}
 
 func (x *TaggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[17]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1366,7 @@ func (x *TaggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaggedRequest.ProtoReflect.Descriptor instead.
 func (*TaggedRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{17}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaggedRequest) GetTag() uint64 {
@@ -1285,7 +1407,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[18]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1419,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[18]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1432,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{18}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResponseBatch) GetResponses() []*TaggedResponse {
@@ -1341,7 +1463,7 @@ type TaggedResponse struct {
 
 func (x *TaggedResponse) Reset() {
 	*x = TaggedResponse{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[19]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1475,7 @@ func (x *TaggedResponse) String() string {
 func (*TaggedResponse) ProtoMessage() {}
 
 func (x *TaggedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[19]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1488,7 @@ func (x *TaggedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaggedResponse.ProtoReflect.Descriptor instead.
 func (*TaggedResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{19}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaggedResponse) GetTag() uint64 {
@@ -1427,7 +1549,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[20]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1561,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[20]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1574,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{20}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failure) GetCode() int32 {
@@ -1479,7 +1601,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1613,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[21]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1626,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{21}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenSnapshotRequest) GetPrefixes() [][]byte {
@@ -1531,7 +1653,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1665,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[22]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1678,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{22}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshot() []byte {
@@ -1584,7 +1706,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1718,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[23]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1731,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{23}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshot() []byte {
@@ -1643,7 +1765,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1777,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[24]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1790,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{24}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadSnapshotResponse) GetEntries() []*Entry {
@@ -1694,7 +1816,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[25]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1828,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[25]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1841,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{25}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshot() []byte {
@@ -1737,7 +1859,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[26]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1871,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[26]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1884,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{26}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{27}
 }
 
 type FollowRequest struct {
@@ -1778,7 +1900,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[27]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1912,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[27]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1925,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{27}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FollowRequest) GetAfter() string {
@@ -1853,7 +1975,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[28]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1987,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[28]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2000,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{28}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -1922,7 +2044,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[29]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2056,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[29]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2069,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{29}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FeedTransaction) GetCursor() string {
@@ -1989,13 +2111,14 @@ type FeedWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	ExpiresUnixMs uint64                 `protobuf:"varint,3,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedWrite) Reset() {
 	*x = FeedWrite{}
-	mi := &file_tessera_v1_tessera_proto_msgTypes[30]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2130,7 @@ func (x *FeedWrite) String() string {
 func (*FeedWrite) ProtoMessage() {}
 
 func (x *FeedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_tessera_proto_msgTypes[30]
+	mi := &file_tessera_v1_tessera_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2143,7 @@ func (x *FeedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedWrite.ProtoReflect.Descriptor instead.
 func (*FeedWrite) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{30}
+	return file_tessera_v1_tessera_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FeedWrite) GetKey() []byte {
@@ -2035,6 +2158,13 @@ func (x *FeedWrite) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *FeedWrite) GetExpiresUnixMs() uint64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
 }
 
 var File_tessera_v1_tessera_proto protoreflect.FileDescriptor
@@ -2061,20 +2191,28 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\fH\x00R\aversion\x12\x1a\n" +
 	"\apremise\x18\a \x01(\fH\x00R\apremise\x12&\n" +
 	"\x0ebefore_unix_ms\x18\b \x01(\x04H\x00R\fbeforeUnixMsB\x06\n" +
-	"\x04test\"\x86\x02\n" +
+	"\x04test\"\xbb\x02\n" +
 	"\tOperation\x12#\n" +
 	"\x03get\x18\x01 \x01(\v2\x0f.tessera.v1.GetH\x00R\x03get\x12&\n" +
 	"\x04scan\x18\x02 \x01(\v2\x10.tessera.v1.ScanH\x00R\x04scan\x12#\n" +
 	"\x03put\x18\x03 \x01(\v2\x0f.tessera.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x04 \x01(\v2\x12.tessera.v1.DeleteH\x00R\x06delete\x12#\n" +
 	"\x03add\x18\x05 \x01(\v2\x0f.tessera.v1.AddH\x00R\x03add\x12,\n" +
-	"\x06append\x18\x06 \x01(\v2\x12.tessera.v1.AppendH\x00R\x06appendB\x06\n" +
+	"\x06append\x18\x06 \x01(\v2\x12.tessera.v1.AppendH\x00R\x06append\x123\n" +
+	"\ttimed_put\x18\a \x01(\v2\x14.tessera.v1.TimedPutH\x00R\btimedPutB\x06\n" +
 	"\x04kind\"\x17\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"-\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x1a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8a\x01\n" +
+	"\bTimedPut\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12 \n" +
+	"\vkeep_for_ms\x18\x03 \x01(\x04H\x00R\tkeepForMs\x12(\n" +
+	"\x0fexpires_unix_ms\x18\x04 \x01(\x04H\x00R\rexpiresUnixMsB\n" +
+	"\n" +
+	"\blifetime\"\x1a\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"C\n" +
 	"\x03Add\x12\x10\n" +
@@ -2100,11 +2238,12 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x1b.tessera.v1.OperationResultR\aresults\"R\n" +
 	"\x0fOperationResult\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.tessera.v1.EntryR\aentries\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"I\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"q\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\fR\aversion\"N\n" +
+	"\aversion\x18\x03 \x01(\fR\aversion\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x04 \x01(\x04R\rexpiresUnixMs\"N\n" +
 	"\x11GetOutcomeRequest\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.tessera.v1.RequestIdR\x02id\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\"C\n" +
@@ -2163,10 +2302,11 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12%\n" +
 	"\x02id\x18\x03 \x01(\v2\x15.tessera.v1.RequestIdR\x02id\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.tessera.v1.VerdictR\averdict\x12-\n" +
-	"\x06writes\x18\x05 \x03(\v2\x15.tessera.v1.FeedWriteR\x06writes\"B\n" +
+	"\x06writes\x18\x05 \x03(\v2\x15.tessera.v1.FeedWriteR\x06writes\"j\n" +
 	"\tFeedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x03 \x01(\x04R\rexpiresUnixMsB\b\n" +
 	"\x06_value*\x9e\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -2202,7 +2342,7 @@ func file_tessera_v1_tessera_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_tessera_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessera_v1_tessera_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tessera_v1_tessera_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tessera_v1_tessera_proto_goTypes = []any{
 	(Verdict)(0),                  // 0: tessera.v1.Verdict
 	(*RequestId)(nil),             // 1: tessera.v1.RequestId
@@ -2211,79 +2351,81 @@ var file_tessera_v1_tessera_proto_goTypes = []any{
 	(*Operation)(nil),             // 4: tessera.v1.Operation
 	(*Get)(nil),                   // 5: tessera.v1.Get
 	(*Put)(nil),                   // 6: tessera.v1.Put
-	(*Delete)(nil),                // 7: tessera.v1.Delete
-	(*Add)(nil),                   // 8: tessera.v1.Add
-	(*Append)(nil),                // 9: tessera.v1.Append
-	(*Scan)(nil),                  // 10: tessera.v1.Scan
-	(*Outcome)(nil),               // 11: tessera.v1.Outcome
-	(*TransactResponse)(nil),      // 12: tessera.v1.TransactResponse
-	(*OperationResult)(nil),       // 13: tessera.v1.OperationResult
-	(*Entry)(nil),                 // 14: tessera.v1.Entry
-	(*GetOutcomeRequest)(nil),     // 15: tessera.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),    // 16: tessera.v1.GetOutcomeResponse
-	(*RequestBatch)(nil),          // 17: tessera.v1.RequestBatch
-	(*TaggedRequest)(nil),         // 18: tessera.v1.TaggedRequest
-	(*ResponseBatch)(nil),         // 19: tessera.v1.ResponseBatch
-	(*TaggedResponse)(nil),        // 20: tessera.v1.TaggedResponse
-	(*Failure)(nil),               // 21: tessera.v1.Failure
-	(*OpenSnapshotRequest)(nil),   // 22: tessera.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),  // 23: tessera.v1.OpenSnapshotResponse
-	(*ReadSnapshotRequest)(nil),   // 24: tessera.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),  // 25: tessera.v1.ReadSnapshotResponse
-	(*CloseSnapshotRequest)(nil),  // 26: tessera.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil), // 27: tessera.v1.CloseSnapshotResponse
-	(*FollowRequest)(nil),         // 28: tessera.v1.FollowRequest
-	(*FeedBatch)(nil),             // 29: tessera.v1.FeedBatch
-	(*FeedTransaction)(nil),       // 30: tessera.v1.FeedTransaction
-	(*FeedWrite)(nil),             // 31: tessera.v1.FeedWrite
+	(*TimedPut)(nil),              // 7: tessera.v1.TimedPut
+	(*Delete)(nil),                // 8: tessera.v1.Delete
+	(*Add)(nil),                   // 9: tessera.v1.Add
+	(*Append)(nil),                // 10: tessera.v1.Append
+	(*Scan)(nil),                  // 11: tessera.v1.Scan
+	(*Outcome)(nil),               // 12: tessera.v1.Outcome
+	(*TransactResponse)(nil),      // 13: tessera.v1.TransactResponse
+	(*OperationResult)(nil),       // 14: tessera.v1.OperationResult
+	(*Entry)(nil),                 // 15: tessera.v1.Entry
+	(*GetOutcomeRequest)(nil),     // 16: tessera.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),    // 17: tessera.v1.GetOutcomeResponse
+	(*RequestBatch)(nil),          // 18: tessera.v1.RequestBatch
+	(*TaggedRequest)(nil),         // 19: tessera.v1.TaggedRequest
+	(*ResponseBatch)(nil),         // 20: tessera.v1.ResponseBatch
+	(*TaggedResponse)(nil),        // 21: tessera.v1.TaggedResponse
+	(*Failure)(nil),               // 22: tessera.v1.Failure
+	(*OpenSnapshotRequest)(nil),   // 23: tessera.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),  // 24: tessera.v1.OpenSnapshotResponse
+	(*ReadSnapshotRequest)(nil),   // 25: tessera.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),  // 26: tessera.v1.ReadSnapshotResponse
+	(*CloseSnapshotRequest)(nil),  // 27: tessera.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil), // 28: tessera.v1.CloseSnapshotResponse
+	(*FollowRequest)(nil),         // 29: tessera.v1.FollowRequest
+	(*FeedBatch)(nil),             // 30: tessera.v1.FeedBatch
+	(*FeedTransaction)(nil),       // 31: tessera.v1.FeedTransaction
+	(*FeedWrite)(nil),             // 32: tessera.v1.FeedWrite
 }
 var file_tessera_v1_tessera_proto_depIdxs = []int32{
 	1,  // 0: tessera.v1.TransactRequest.id:type_name -> tessera.v1.RequestId
 	3,  // 1: tessera.v1.TransactRequest.guards:type_name -> tessera.v1.Guard
 	4,  // 2: tessera.v1.TransactRequest.operations:type_name -> tessera.v1.Operation
 	5,  // 3: tessera.v1.Operation.get:type_name -> tessera.v1.Get
-	10, // 4: tessera.v1.Operation.scan:type_name -> tessera.v1.Scan
+	11, // 4: tessera.v1.Operation.scan:type_name -> tessera.v1.Scan
 	6,  // 5: tessera.v1.Operation.put:type_name -> tessera.v1.Put
-	7,  // 6: tessera.v1.Operation.delete:type_name -> tessera.v1.Delete
-	8,  // 7: tessera.v1.Operation.add:type_name -> tessera.v1.Add
-	9,  // 8: tessera.v1.Operation.append:type_name -> tessera.v1.Append
-	0,  // 9: tessera.v1.Outcome.verdict:type_name -> tessera.v1.Verdict
-	11, // 10: tessera.v1.TransactResponse.outcome:type_name -> tessera.v1.Outcome
-	13, // 11: tessera.v1.TransactResponse.results:type_name -> tessera.v1.OperationResult
-	14, // 12: tessera.v1.OperationResult.entries:type_name -> tessera.v1.Entry
-	1,  // 13: tessera.v1.GetOutcomeRequest.id:type_name -> tessera.v1.RequestId
-	11, // 14: tessera.v1.GetOutcomeResponse.outcome:type_name -> tessera.v1.Outcome
-	18, // 15: tessera.v1.RequestBatch.requests:type_name -> tessera.v1.TaggedRequest
-	2,  // 16: tessera.v1.TaggedRequest.request:type_name -> tessera.v1.TransactRequest
-	20, // 17: tessera.v1.ResponseBatch.responses:type_name -> tessera.v1.TaggedResponse
-	12, // 18: tessera.v1.TaggedResponse.response:type_name -> tessera.v1.TransactResponse
-	21, // 19: tessera.v1.TaggedResponse.failure:type_name -> tessera.v1.Failure
-	10, // 20: tessera.v1.ReadSnapshotRequest.scan:type_name -> tessera.v1.Scan
-	14, // 21: tessera.v1.ReadSnapshotResponse.entries:type_name -> tessera.v1.Entry
-	10, // 22: tessera.v1.ReadSnapshotResponse.rest:type_name -> tessera.v1.Scan
-	30, // 23: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
-	1,  // 24: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
-	0,  // 25: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
-	31, // 26: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
-	2,  // 27: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
-	15, // 28: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
-	17, // 29: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
-	22, // 30: tessera.v1.Snapshots.Open:input_type -> tessera.v1.OpenSnapshotRequest
-	24, // 31: tessera.v1.Snapshots.Read:input_type -> tessera.v1.ReadSnapshotRequest
-	26, // 32: tessera.v1.Snapshots.Close:input_type -> tessera.v1.CloseSnapshotRequest
-	28, // 33: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
-	12, // 34: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
-	16, // 35: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
-	19, // 36: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
-	23, // 37: tessera.v1.Snapshots.Open:output_type -> tessera.v1.OpenSnapshotResponse
-	25, // 38: tessera.v1.Snapshots.Read:output_type -> tessera.v1.ReadSnapshotResponse
-	27, // 39: tessera.v1.Snapshots.Close:output_type -> tessera.v1.CloseSnapshotResponse
-	29, // 40: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
-	34, // [34:41] is the sub-list for method output_type
-	27, // [27:34] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 6: tessera.v1.Operation.delete:type_name -> tessera.v1.Delete
+	9,  // 7: tessera.v1.Operation.add:type_name -> tessera.v1.Add
+	10, // 8: tessera.v1.Operation.append:type_name -> tessera.v1.Append
+	7,  // 9: tessera.v1.Operation.timed_put:type_name -> tessera.v1.TimedPut
+	0,  // 10: tessera.v1.Outcome.verdict:type_name -> tessera.v1.Verdict
+	12, // 11: tessera.v1.TransactResponse.outcome:type_name -> tessera.v1.Outcome
+	14, // 12: tessera.v1.TransactResponse.results:type_name -> tessera.v1.OperationResult
+	15, // 13: tessera.v1.OperationResult.entries:type_name -> tessera.v1.Entry
+	1,  // 14: tessera.v1.GetOutcomeRequest.id:type_name -> tessera.v1.RequestId
+	12, // 15: tessera.v1.GetOutcomeResponse.outcome:type_name -> tessera.v1.Outcome
+	19, // 16: tessera.v1.RequestBatch.requests:type_name -> tessera.v1.TaggedRequest
+	2,  // 17: tessera.v1.TaggedRequest.request:type_name -> tessera.v1.TransactRequest
+	21, // 18: tessera.v1.ResponseBatch.responses:type_name -> tessera.v1.TaggedResponse
+	13, // 19: tessera.v1.TaggedResponse.response:type_name -> tessera.v1.TransactResponse
+	22, // 20: tessera.v1.TaggedResponse.failure:type_name -> tessera.v1.Failure
+	11, // 21: tessera.v1.ReadSnapshotRequest.scan:type_name -> tessera.v1.Scan
+	15, // 22: tessera.v1.ReadSnapshotResponse.entries:type_name -> tessera.v1.Entry
+	11, // 23: tessera.v1.ReadSnapshotResponse.rest:type_name -> tessera.v1.Scan
+	31, // 24: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
+	1,  // 25: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
+	0,  // 26: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
+	32, // 27: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
+	2,  // 28: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
+	16, // 29: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
+	18, // 30: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
+	23, // 31: tessera.v1.Snapshots.Open:input_type -> tessera.v1.OpenSnapshotRequest
+	25, // 32: tessera.v1.Snapshots.Read:input_type -> tessera.v1.ReadSnapshotRequest
+	27, // 33: tessera.v1.Snapshots.Close:input_type -> tessera.v1.CloseSnapshotRequest
+	29, // 34: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
+	13, // 35: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
+	17, // 36: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
+	20, // 37: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
+	24, // 38: tessera.v1.Snapshots.Open:output_type -> tessera.v1.OpenSnapshotResponse
+	26, // 39: tessera.v1.Snapshots.Read:output_type -> tessera.v1.ReadSnapshotResponse
+	28, // 40: tessera.v1.Snapshots.Close:output_type -> tessera.v1.CloseSnapshotResponse
+	30, // 41: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
+	35, // [35:42] is the sub-list for method output_type
+	28, // [28:35] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_tessera_proto_init() }
@@ -2307,19 +2449,24 @@ func file_tessera_v1_tessera_proto_init() {
 		(*Operation_Delete)(nil),
 		(*Operation_Add)(nil),
 		(*Operation_Append)(nil),
+		(*Operation_TimedPut)(nil),
 	}
-	file_tessera_v1_tessera_proto_msgTypes[19].OneofWrappers = []any{
+	file_tessera_v1_tessera_proto_msgTypes[6].OneofWrappers = []any{
+		(*TimedPut_KeepForMs)(nil),
+		(*TimedPut_ExpiresUnixMs)(nil),
+	}
+	file_tessera_v1_tessera_proto_msgTypes[20].OneofWrappers = []any{
 		(*TaggedResponse_Response)(nil),
 		(*TaggedResponse_Failure)(nil),
 	}
-	file_tessera_v1_tessera_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tessera_v1_tessera_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_tessera_proto_rawDesc), len(file_tessera_v1_tessera_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

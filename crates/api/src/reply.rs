@@ -24,7 +24,7 @@ pub struct TaggedResponse<'a>(pub u64, pub Result<&'a Answer, &'a Status>);
 pub fn status_of_failure(failure: Failure) -> Status {
     let code = match failure {
         Failure::IdReused => Code::AlreadyExists,
-        Failure::IdExpired | Failure::IdAhead => Code::OutOfRange,
+        Failure::IdExpired | Failure::IdAhead | Failure::NoLifetimes => Code::OutOfRange,
         Failure::Aborted | Failure::Unreachable(_) | Failure::TimeInDoubt => Code::Aborted,
         Failure::Stale => Code::FailedPrecondition,
         Failure::Overloaded | Failure::DiskFull(_) => Code::ResourceExhausted,
@@ -117,10 +117,11 @@ impl Encode for OperationResult {
 /// As a [`pb::Entry`].
 impl Encode for (Key, Row) {
     fn encode(&self, to: &mut impl Sink) {
-        let (key, Row { value, version }) = self;
+        let (key, Row { value, version, expiry }) = self;
         to.bytes(1, key);
         to.bytes(2, value);
         to.bytes(3, &version.to_bytes());
+        to.number(4, expiry.unix_ms());
     }
 }
 

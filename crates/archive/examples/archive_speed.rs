@@ -101,7 +101,12 @@ impl Load {
                 (Cell::Value(account(a.max(b) + 1)), rng.i64(0..1 << 20).into()),
                 (Cell::Outcome(RequestId { home, uuid }), value::<48>(&mut rng)),
             ];
-            writes.map(|(cell, value)| Write { version, cell, value: Some(value) })
+            writes.map(|(cell, value)| Write {
+                version,
+                cell,
+                value: Some(value),
+                expiry: Default::default(),
+            })
         })
     }
 
@@ -116,10 +121,7 @@ impl Load {
                     {
                         let mut part = archive.part_writer(ORIGIN, cells.start, START);
                         for cell in accounts.map(account).map(Cell::Value) {
-                            let row = Row {
-                                value: value::<80>(&mut rng),
-                                version: version(rng.u64(..START.0), range),
-                            };
+                            let row = Row::new(value::<80>(&mut rng), version(rng.u64(..START.0), range));
                             bytes += weight(&cell, &row.value);
                             part.push(cell, &row)?;
                         }
@@ -160,7 +162,7 @@ impl Load {
                         Event::Transaction(Transaction { outcome, writes, .. }) => {
                             let values = writes
                                 .into_iter()
-                                .map(|(key, value)| (Cell::Value(key), value.unwrap_or_default()));
+                                .map(|(key, value, _)| (Cell::Value(key), value.unwrap_or_default()));
                             let rows = values.chain(outcome.map(|(id, value)| (Cell::Outcome(id), value)));
                             bytes += rows.map(|(cell, value)| weight(&cell, &value)).sum::<usize>();
                         }

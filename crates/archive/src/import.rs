@@ -8,8 +8,8 @@ use std::thread::{self, JoinHandle};
 
 use rangemap::RangeSet;
 use tessera_model::{
-    AttemptId, Cell, CellView, ClusterId, Epoch, IncarnationId, Key, NodeId, RequestId, Row, Span, Timestamp,
-    Uuid, Version,
+    AttemptId, Cell, CellView, ClusterId, Epoch, Expiry, IncarnationId, Key, NodeId, RequestId, Row, Span,
+    Timestamp, Uuid, Version,
 };
 
 use crate::error::require;
@@ -68,8 +68,15 @@ impl Import {
     }
 
     /// Takes rows in any order.
-    pub fn push(&mut self, line: u64, key: &[u8], value: &[u8], version: Version) -> Result<()> {
-        let write = WriteView { version, cell: CellView::Value(key), value: Some(value) };
+    pub fn push(
+        &mut self,
+        line: u64,
+        key: &[u8],
+        value: &[u8],
+        version: Version,
+        expiry: Expiry,
+    ) -> Result<()> {
+        let write = WriteView { version, cell: CellView::Value(key), value: Some(value), expiry };
         self.digest.add(write);
         self.reach(version.at.next());
         match &mut self.ascending {
@@ -83,7 +90,8 @@ impl Import {
     /// Takes outcomes in any order, and repeats too.
     pub fn push_outcome(&mut self, id: &RequestId, record: &[u8]) -> Result<()> {
         let cell = CellView::Outcome(&id.home, id.uuid);
-        let write = WriteView { version: Version::default(), cell, value: Some(record) };
+        let write =
+            WriteView { version: Version::default(), cell, value: Some(record), expiry: Expiry::NEVER };
         require(write.is_loadable(self.options.is_outcome), "an outcome cannot be decoded")?;
         self.digest.add(write);
         self.outcomes.push(write)
@@ -184,7 +192,14 @@ impl Base {
                 self.end(full, cell.clone())?;
             }
             if cell >= cells.start {
-                part.push(cell, &Row { value: write.value.unwrap_or_default(), version: write.version })?;
+                part.push(
+                    cell,
+                    &Row {
+                        value: write.value.unwrap_or_default(),
+                        version: write.version,
+                        expiry: write.expiry,
+                    },
+                )?;
             }
         }
         if cells.is_empty() { Ok(()) } else { self.end(part, cells.end) }

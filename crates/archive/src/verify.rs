@@ -267,6 +267,7 @@ impl Archive {
 
 fn agree(cell: &Cell, rows: &[Option<Write>; 2], horizon: Timestamp) -> bool {
     match (cell, rows) {
+        (Cell::Value(_), [Some(only), None] | [None, Some(only)]) => only.expiry.time() < horizon,
         (Cell::Value(_), _) | (_, [None, None]) => rows[0] == rows[1],
         (Cell::Outcome(_), [Some(a), Some(b)]) => a.value == b.value,
         // No log records that an outcome has expired.

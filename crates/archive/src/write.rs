@@ -225,7 +225,12 @@ impl PartWriter {
             let version = matches!(cell, Cell::Value(_)).then_some(row.version);
             self.newest = self.newest.max(version.map(|version| version.at));
             let cell = self.last.insert(cell).view();
-            body.push(WriteView { version: version.unwrap_or_default(), cell, value: Some(&row.value) })
+            body.push(WriteView {
+                version: version.unwrap_or_default(),
+                cell,
+                value: Some(&row.value),
+                expiry: row.expiry,
+            })
         })
     }
 

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use tessera_model::{Cell, CellView, Uuid, Value, Version};
+use tessera_model::{Cell, CellView, Expiry, Uuid, Value, Version};
 
 #[derive(Debug, Default)]
 pub struct Lines {
@@ -19,6 +19,7 @@ struct Line {
     key: Range<usize>,
     is_outcome: bool,
     value: Option<Range<usize>>,
+    expiry: Expiry,
 }
 
 fn bytes_at<'a>(bytes: &'a [u8], place: &Range<usize>) -> &'a [u8] {
@@ -37,25 +38,39 @@ impl Line {
 
 impl Lines {
     /// `None` deletes.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Version, CellView<'_>, Option<&[u8]>)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Version, CellView<'_>, Option<&[u8]>, Expiry)> {
         let bytes = &self.bytes;
-        self.lines
-            .iter()
-            .map(|line| (line.version, line.cell(bytes), line.value.as_ref().map(|it| bytes_at(bytes, it))))
+        self.lines.iter().map(|line| {
+            (line.version, line.cell(bytes), line.value.as_ref().map(|it| bytes_at(bytes, it)), line.expiry)
+        })
     }
 
     pub fn to_vec(&self) -> Vec<(Version, Cell, Option<Value>)> {
-        self.iter().map(|(version, cell, value)| (version, cell.to_cell(), value.map(Value::new))).collect()
+        self.iter()
+            .map(|(version, cell, value, _)| (version, cell.to_cell(), value.map(Value::new)))
+            .collect()
     }
 
     /// Returns the line's number.
-    pub(crate) fn push(&mut self, version: Version, cell: CellView, value: Option<&[u8]>) -> usize {
+    pub(crate) fn push(
+        &mut self,
+        version: Version,
+        cell: CellView,
+        value: Option<&[u8]>,
+        expiry: Expiry,
+    ) -> usize {
         let key = self.append(cell.key());
         if let CellView::Outcome(_, uuid) = cell {
             self.append(&uuid.0);
         }
         let value = value.map(|value| self.append(value));
-        self.lines.push(Line { version, key, is_outcome: matches!(cell, CellView::Outcome(..)), value });
+        self.lines.push(Line {
+            version,
+            key,
+            is_outcome: matches!(cell, CellView::Outcome(..)),
+            value,
+            expiry,
+        });
         self.lines.len() - 1
     }
 

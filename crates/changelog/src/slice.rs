@@ -114,7 +114,7 @@ impl Slicer {
         }
         let counts = times.contains(&version.at)
             && (self.unvouched.is_empty() || !self.unvouched.contains(&Key::new(key), version.at));
-        let line = counts.then(|| slice.writes.push(version, write.cell, write.value));
+        let line = counts.then(|| slice.writes.push(version, write.cell, write.value, write.expiry));
         let was_passed = write.version > version && version.at < times.end;
         if !was_passed && self.passed.is_empty() || matches!(write.cell, CellView::Outcome(..)) {
             return;

@@ -43,6 +43,16 @@ async fn run(client: &Client, words: &[&str]) -> Result<Verdict, Error> {
         }
     };
     let receipt = match (verb, id) {
+        ("keep", _) => {
+            let receipt = client
+                .transact(Transaction::new().put_for(counter, "x", Duration::from_hours(1)).get(counter))
+                .await?;
+            let since_ms = receipt.version.unwrap_or_default().at.0 / 1_000_000;
+            let is_right = receipt.entry(1).is_some_and(|it| {
+                (since_ms + 3_600_000..=since_ms + 7_200_000).contains(&it.expires_unix_ms)
+            });
+            return if is_right { Ok(receipt.verdict) } else { Err(own_error("wrong expiry")) };
+        }
         ("outcome", Some(id)) => return Ok(client.outcome(&id).await?.verdict),
         ("pay" | "pay-in-time" | "pay-from-copy", None) => client.transact(payment).await?,
         ("pay" | "pay-in-time" | "pay-from-copy", Some(id)) => client.transact(payment.id(id)).await?,
@@ -113,6 +123,9 @@ async fn follow(feed: &mut Feed) -> Result<Verdict, Error> {
             for write in it.writes {
                 print!(" {:x}", write.key);
                 write.value.inspect(|value| print!("={value:x}"));
+                if write.expires_unix_ms != 0 {
+                    print!("@{}", write.expires_unix_ms);
+                }
             }
             println!();
         }

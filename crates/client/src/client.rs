@@ -125,6 +125,16 @@ impl Client {
         self.transact(Transaction::new().put(key, value)).await?.into_only_result().map(drop)
     }
 
+    /// As [`Transaction::put_for`].
+    pub async fn put_for(
+        &self,
+        key: impl AsRef<[u8]>,
+        value: impl AsRef<[u8]>,
+        keep_for: Duration,
+    ) -> Result<(), Error> {
+        self.transact(Transaction::new().put_for(key, value, keep_for)).await?.into_only_result().map(drop)
+    }
+
     pub async fn delete(&self, key: impl AsRef<[u8]>) -> Result<(), Error> {
         self.transact(Transaction::new().delete(key)).await?.into_only_result().map(drop)
     }

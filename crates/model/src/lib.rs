@@ -3,14 +3,18 @@
 pub mod codec;
 mod id;
 mod key;
+mod lifetime;
 mod listing;
+mod row;
 mod transaction;
 mod view;
 pub mod warm;
 
 pub use id::*;
 pub use key::*;
+pub use lifetime::*;
 pub use listing::*;
+pub use row::*;
 pub use transaction::*;
 pub use view::*;
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Key, Operation, Request, RequestId, Scan, Span, Test, Uuid, Value};
+use crate::{Key, Lifetime, Operation, Request, RequestId, Scan, Span, Test, Uuid, Value};
 
 /// A [`Request`] that owns none of its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +94,7 @@ pub enum Action<'a> {
     Add(i64),
     Append(&'a [u8]),
     QuietAdd(i64),
+    TimedPut(&'a [u8], Lifetime),
 }
 
 impl<'a> Action<'a> {
@@ -102,7 +103,7 @@ impl<'a> Action<'a> {
         use Action::*;
         match self {
             Exists(_) | Equals(_) | AtLeast(_) | AtMost(_) | Version(_) | Premise(_) | Before(_) => true,
-            Get | Scan { .. } | Put(_) | Delete | Add(_) | Append(_) | QuietAdd(_) => false,
+            Get | Scan { .. } | Put(_) | Delete | Add(_) | Append(_) | QuietAdd(_) | TimedPut(..) => false,
         }
     }
 
@@ -114,12 +115,13 @@ impl<'a> Action<'a> {
     /// Whether what its keys held before matters.
     #[inline]
     pub fn reads(self) -> bool {
-        !matches!(self, Self::Put(_) | Self::Delete)
+        !matches!(self, Self::Put(_) | Self::TimedPut(..) | Self::Delete)
     }
 
     #[inline]
     pub fn writes(self) -> bool {
-        matches!(self, Self::Put(_) | Self::Delete | Self::Add(_) | Self::Append(_) | Self::QuietAdd(_))
+        use Action::*;
+        matches!(self, Put(_) | TimedPut(..) | Delete | Add(_) | Append(_) | QuietAdd(_))
     }
 
     pub fn scan(self) -> Option<Scan> {
@@ -148,6 +150,7 @@ impl<'a> From<&'a Operation> for Action<'a> {
             Operation::Get(_) => Self::Get,
             Operation::Scan(scan) => scan.into(),
             Operation::Put(_, value) => Self::Put(value),
+            Operation::TimedPut(_, value, lifetime) => Self::TimedPut(value, *lifetime),
             Operation::Delete(_) => Self::Delete,
             Operation::Add(_, delta) => Self::Add(*delta),
             Operation::Append(_, suffix) => Self::Append(suffix),
@@ -176,6 +179,7 @@ impl fmt::Debug for Action<'_> {
             Equals(bytes) | Version(bytes) | Premise(bytes) | Put(bytes) | Append(bytes) => {
                 write!(f, "{name}({:?})", Value::new(bytes))
             }
+            TimedPut(bytes, lifetime) => write!(f, "{name}({:?}, {lifetime:?})", Value::new(bytes)),
             Scan { .. } => self.scan().fmt(f),
         }
     }

@@ -114,7 +114,13 @@ mod tests {
             let threads = ScanThreads::new(scope, 1, store.budget(), |read| done.send(read).unwrap());
             threads.defer(DeferredScans { reads: [1, 2, 3].map(ReadId).into(), small_bytes: 300 }).unwrap();
             for (id, rows_max) in [(1, 10), (2, 10), (3, 2), (4, 10)] {
-                let scan = ScanRead { span: Span::data(), reverse: false, rows_max, unstored: vec![] };
+                let scan = ScanRead {
+                    span: Span::data(),
+                    reverse: false,
+                    rows_max,
+                    unstored: vec![],
+                    age: Default::default(),
+                };
                 let budget = ScanBudget { rows: 100, bytes: 1 << 20 };
                 threads.give(store.begin_scans(ReadId(id), vec![scan], budget)).unwrap();
             }

@@ -47,7 +47,7 @@ impl AnswerKind {
         match failure {
             Failure::IdReused | Failure::IdExpired | Failure::IdAhead => Self::BadId,
             Failure::Stale => Self::GuardFailed,
-            Failure::Aborted | Failure::TimeInDoubt => Self::Aborted,
+            Failure::Aborted | Failure::TimeInDoubt | Failure::NoLifetimes => Self::Aborted,
             Failure::Unreachable(_) => Self::Unreachable,
             Failure::Overloaded => Self::Overloaded,
             Failure::DiskFull(_) => Self::DiskFull,

@@ -153,8 +153,13 @@ impl Period {
         let cells = request.keys().zip(request.cells());
         let mut keys = Vec::from_iter(cells.map(|(key, (_, access))| (key, access.writes, key.len())));
         for step in request.guards().chain(request.operations()) {
-            if let (Some(cell), Action::Put(value) | Action::Append(value) | Action::Equals(value)) =
-                (step.cell, step.action)
+            if let (
+                Some(cell),
+                Action::Put(value)
+                | Action::TimedPut(value, _)
+                | Action::Append(value)
+                | Action::Equals(value),
+            ) = (step.cell, step.action)
             {
                 keys[usize::from(cell)].2 += value.len();
             }

@@ -10,7 +10,7 @@
 //!
 //! - **A crash within a drain.** The seals are stored before its tables are adopted, with a position of their own. A replay
 //!   up to there leaves them alone.
-//! - **Expiry.** Outcomes have a sum for each period. Compaction drops only those that the stored seals no longer count.
+//! - **Expiry.** Outcomes, and values with lifetimes, have a sum for each period. Compaction drops only those that the stored seals no longer count.
 //! - **Repairs,** which change only rows that they record as lost. A stretch with such a hole is neither proved nor seeded.
 //!
 //! `journal/seals-in-the-store.md` has the reasons.
@@ -43,7 +43,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use tessera_model::{Position, Span, Timestamp};
-use tessera_protocol::disk::{StoreEdit, Write, Writes, row_hash};
+use tessera_protocol::disk::{StoreEdit, Write, Writes};
 
 use self::file::Stored;
 pub use self::file::is_file_of_seals;
@@ -52,7 +52,7 @@ use self::stretches::{Stretches, bounds_of};
 pub use self::sums::hash_of;
 pub use self::tally::{Draft, Tally};
 use crate::Error;
-use crate::cell::Family;
+use crate::cell::{Family, RowView};
 use crate::damage::Losses;
 use crate::tables::Tables;
 
@@ -73,8 +73,9 @@ pub fn with_met<'a>(
 ) -> impl Iterator<Item = (Write<'a>, Option<u64>)> {
     writes.iter().enumerate().map(move |(index, write)| match edit {
         StoreEdit::Rewrite(_, met) => (write, met[index].hash()),
-        StoreEdit::WriteBack(_) => {
-            (write, Some(write.value.map_or(0, |it| row_hash(write.cell, write.version, it))))
+        // A record cannot say which period to take a hash out of.
+        StoreEdit::WriteBack(_) if !write.expiry.is_set() => {
+            (write, Some(RowView::written_by(write).map_or(0, |row| row.hash(write.cell))))
         }
         _ => (write, None),
     })
@@ -86,7 +87,7 @@ pub struct Seals {
     first_reach: Position,
     /// The seals have the writes up to here, although the tables may lack some.
     ahead_until: Mutex<Option<Position>>,
-    /// No outcome from before this counts, since the horizon of some span has passed it.
+    /// No outcome or expiry from before this counts, since the horizon of some span has passed it.
     counted_from: Mutex<Timestamp>,
     /// It may be held for milliseconds, so ordinary writes never ask for it.
     state: Mutex<State>,
@@ -197,6 +198,14 @@ impl Seals {
     pub fn hold_back_expiry(&self, tables: &Tables) -> bool {
         let counted_from = self.counted_from();
         tables.expiry.lock().limit < counted_from
+    }
+
+    /// Whether any of its sealed stretches has had a row with a lifetime.
+    pub fn has_lifetimes(&self, family: Family) -> bool {
+        self.state.lock().families[family as usize]
+            .iter()
+            .flat_map(|it| &it.seal)
+            .any(|seal| seal.has_lifetimes)
     }
 
     pub fn set_held(&self, spans: &[&Span]) {

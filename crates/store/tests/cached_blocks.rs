@@ -72,7 +72,13 @@ fn after_a_flip(part: std::ops::Range<usize>, place: Option<usize>, go_on: impl 
     let inverted: Vec<_> = table[part].iter().map(|byte| !byte).collect();
 
     let store = open();
-    let scan = ScanRead { span: Span::data(), reverse: false, rows_max: 10, unstored: vec![] };
+    let scan = ScanRead {
+        span: Span::data(),
+        reverse: false,
+        rows_max: 10,
+        unstored: vec![],
+        age: Default::default(),
+    };
     store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: 10, bytes: 1 << 20 }).run().unwrap();
     let place = place.or(inverted.iter().position(|byte| !byte != 0)).unwrap();
     // This thread's stack may have an old copy of the block where its next calls would lie.

@@ -118,7 +118,13 @@ impl Node {
 
     /// By a scan and by loads.
     fn assert_all_are(&self, byte: u8) {
-        let scan = ScanRead { span: Span::data(), reverse: false, rows_max: 1000, unstored: vec![] };
+        let scan = ScanRead {
+            span: Span::data(),
+            reverse: false,
+            rows_max: 1000,
+            unstored: vec![],
+            age: Default::default(),
+        };
         let scans = self.store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: 1000, bytes: 1 << 20 });
         let Completion::Scanned(_, pages) = scans.run().unwrap() else { unreachable!() };
         assert_eq!(pages[0].rows.iter().filter(|(_, row)| row.value[0] == byte).count(), ROWS as usize);

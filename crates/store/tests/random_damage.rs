@@ -69,7 +69,13 @@ fn any_row(random: &mut Rng) -> (Cell, Option<Value>) {
 }
 
 fn scan(store: &Store, reverse: bool) -> Scans<'_> {
-    let scan = ScanRead { span: Span::data(), reverse, rows_max: 1 << 20, unstored: vec![] };
+    let scan = ScanRead {
+        span: Span::data(),
+        reverse,
+        rows_max: 1 << 20,
+        unstored: vec![],
+        age: Default::default(),
+    };
     store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: 1 << 20, bytes: 1 << 30 })
 }
 

@@ -42,7 +42,7 @@ fn outcome(number: u32) -> Cell {
 }
 
 fn row(byte: u8) -> Option<Row> {
-    Some(Row { value: Value::new([byte; 300]), version: Version::default() })
+    Some(Row::new(Value::new([byte; 300]), Version::default()))
 }
 
 fn writes(cells: impl IntoIterator<Item = Cell>, row: &Option<Row>) -> Writes {

@@ -28,7 +28,7 @@ fn write(store: &Store, key: Key, value: Option<Value>) {
 }
 
 fn begin(store: &Store, span: Span, reverse: bool) -> Scans<'_> {
-    let scan = ScanRead { span, reverse, rows_max: usize::MAX, unstored: vec![] };
+    let scan = ScanRead { span, reverse, rows_max: usize::MAX, unstored: vec![], age: Default::default() };
     store.begin_scans(ReadId(0), vec![scan], ScanBudget { rows: usize::MAX, bytes: usize::MAX })
 }
 

@@ -2,6 +2,7 @@
 //! a long scan is one for each page.
 
 mod id;
+mod lifetime;
 mod script;
 mod step;
 
@@ -30,13 +31,14 @@ Steps:
   if KEY exists    if KEY = VALUE     if KEY >= NUMBER    if KEY version HEX
   if KEY absent                       if KEY <= NUMBER    before UNIX_MS
   get KEY          put KEY VALUE      add KEY NUMBER      scan START END LIMIT
-  delete KEY       append KEY VALUE   quiet-add KEY NUMBER
+  delete KEY       append KEY VALUE   quiet-add KEY NUMBER  put-for DURATION KEY VALUE
 
 Guards are tested on the state before the operations.
 On standard input, a line that begins with # is a comment. None may follow a step, so in a value, a # beside a space is written \\x23.
 A space in a key, or at either end of a value, is written \\x20. Other white space in a key needs its bytes' escapes too.
 `add` prints the new value. `quiet-add` does not, and so need not wait for other quiet adds to a busy key.
 The guard `before` holds if the timestamp of the transaction is earlier than so many milliseconds after 1970.
+`put-for` is `tessera put --keep-for`. An add or an append fails on a row that has a lifetime.
 With --json, a committed write also shows its version.
 
 Example:
@@ -53,12 +55,19 @@ pub enum Command {
         key: Bytes,
     },
     /// Set a key's value
-    #[command(after_help = "Example:\n  tessera put greeting hello")]
+    #[command(
+        after_help = "Examples:\n  tessera put greeting hello\n  tessera put receipts/17 paid --keep-for 90d"
+    )]
     Put {
         #[arg(value_parser = unescape)]
         key: Bytes,
         #[arg(value_parser = unescape, allow_negative_numbers = true)]
         value: Bytes,
+        /// Have the row go by itself a little after this long [default: keep it for good]
+        ///
+        /// Until then an add or an append to it fails. `tessera get --json` shows when it goes.
+        #[arg(long, value_name = "DURATION", value_parser = lifetime::parse)]
+        keep_for: Option<Duration>,
     },
     /// Delete a key
     #[command(after_help = "Example:\n  tessera delete greeting")]
@@ -139,7 +148,12 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
             common.print(entry_json(&entry), escape(&entry.value));
             Ok(())
         }
-        Command::Put { key, value } => write(client, Transaction::new().put(key, value), common).await,
+        Command::Put { key, value, keep_for: None } => {
+            write(client, Transaction::new().put(key, value), common).await
+        }
+        Command::Put { key, value, keep_for: Some(keep_for) } => {
+            write(client, Transaction::new().put_for(key, value, keep_for), common).await
+        }
         Command::Delete { key } => write(client, Transaction::new().delete(key), common).await,
         Command::Scan(args) => scan(client, args, common).await,
         Command::Txn { steps, .. } => txn(client, steps, id, common).await,
@@ -283,7 +297,11 @@ pub fn version_text(version: Version) -> String {
 }
 
 fn entry_json(entry: &Entry) -> Value {
-    json!({"key": escape(&entry.key), "value": escape(&entry.value), "version": hex::encode(&entry.version)})
+    let mut shown = json!({"key": escape(&entry.key), "value": escape(&entry.value), "version": hex::encode(&entry.version)});
+    if entry.expires_unix_ms != 0 {
+        shown["expires_unix_ms"] = entry.expires_unix_ms.into();
+    }
+    shown
 }
 
 fn entry_text(entry: &Entry) -> String {

@@ -10,7 +10,7 @@ use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use tessera_archive::{Archive, despite_deletions};
-use tessera_model::{Cell, Key, Row, Span, Timestamp, Version};
+use tessera_model::{Age, Cell, Key, Row, Span, Timestamp, Version};
 use uuid::Uuid;
 
 use self::draft::Draft;
@@ -100,11 +100,14 @@ fn write(
     // An import lets the older ids expire, so any time would be safe. This one leaves only those of clients whose clocks
     // were ahead, and lets no new id expire if the cluster's were.
     let outcomes_since = cut.horizon().max(at.min(time::now()));
+    // A cut at which the cluster's clocks were ahead loses no row by that.
+    let age = Age(outcomes_since);
     let (mut sums, mut line) = (Sums::default(), String::new());
     for row in cut {
         match row? {
+            (Cell::Value(_), row) if row.expiry.has_passed(age) => {}
             (Cell::Value(key), row) => {
-                sums.add_row(&key, &row.value, row.version);
+                sums.add_row(&key, &row.value, row.version, row.expiry);
                 if after.as_deref() < Some(&key[..]) {
                     spell(&mut line, &key, &row);
                     to.write_all(line.as_bytes())?;
@@ -145,5 +148,9 @@ fn spell(line: &mut String, key: &[u8], row: &Row) {
     BASE64_STANDARD.encode_string(key, line);
     line.push_str(r#"","value":""#);
     BASE64_STANDARD.encode_string(&*row.value, line);
-    line.extend([r#"","version":""#, str::from_utf8(&version).expect("digits are text"), "\"}\n"]);
+    line.extend([r#"","version":""#, str::from_utf8(&version).expect("digits are text"), "\""]);
+    if row.expiry.is_set() {
+        line.extend([r#","expires_unix_ms":"#, &row.expiry.unix_ms().to_string()]);
+    }
+    line.push_str("}\n");
 }

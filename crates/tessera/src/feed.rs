@@ -26,8 +26,8 @@ const EXPLAINED_EVERY: Duration = Duration::from_secs(10);
 /// Follow an archive, and print each transaction once, whole and in the order of versions
 ///
 /// Each line is {"cursor", "at", "version", "id": {"home_key", "uuid"}, "verdict", "writes": [{"key", "value"}]}.
-/// Keys and values are base64, and a delete has the value null. A line {"resolved", "cursor"} says that every
-/// transaction below that time has been printed. Needs no cluster.
+/// Keys and values are base64, and a delete has the value null. A put with a lifetime also has "expires_unix_ms", and no
+/// line says when that passes. A line {"resolved", "cursor"} says that every transaction below that time has been printed. Needs no cluster.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -171,9 +171,12 @@ pub fn spell(line: &mut String, Transaction { cursor, outcome, writes }: &Transa
     let verdict = outcome.as_ref().and_then(|(_, row)| verdict_of(row));
     let verdict = verdict.map_or("committed", |verdict| verdict_parts(verdict).0);
     line.extend([r#","verdict":""#, verdict, r#"","writes":["#]);
-    for (index, (key, value)) in writes.iter().enumerate() {
+    for (index, (key, value, expiry)) in writes.iter().enumerate() {
         field(line, if index == 0 { r#"{"key":"# } else { r#",{"key":"# }, Some(key));
         field(line, r#","value":"#, value.as_deref());
+        if expiry.is_set() {
+            write!(line, r#","expires_unix_ms":{}"#, expiry.unix_ms())?;
+        }
         line.push('}');
     }
     line.write_str("]}\n")

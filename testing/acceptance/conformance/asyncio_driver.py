@@ -6,11 +6,13 @@ import os
 import sys
 from itertools import chain
 
-from python_driver import PLAIN, begin, checked, compare, describe, feed, look, payment, show, tell
+from python_driver import PLAIN, begin, checked, compare, describe, feed, keeping, kept, look, payment, show, tell
 from tessera import AsyncClient, AsyncReads, Error, NotApplied, Outcome, Transaction
 
 
 async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
+    if verb == "keep":
+        return kept(await client.transact(keeping(counter)))
     transfer = begin(payer, payee, uuid)
 
     async def decide(reads: AsyncReads) -> Transaction:

@@ -20,6 +20,7 @@ These take the same words:
     open-or-look    the function reads COUNTER, and returns a get of PAYER, and a put of "x" if COUNTER is absent;
                     the answer is `rejected` if the receipt lacks PAYER
     look-if-open    the function reads PAYEE, and returns a get of PAYER with a guard that COUNTER exists; the answer is as above
+    keep            put "x" in COUNTER for an hour, and get it; the answer is `rejected` unless it goes within one to two hours
 
 The id's home key is PAYER. If UUID is `-`, the client makes the id. The answer is one line, which may go on with a cause:
 
@@ -29,7 +30,7 @@ With the further arguments CERTS CURSOR SINCE PART PARTS PREFIX..., a driver fol
 transaction, one after each batch, and one when the feed ends. Keys, values and versions are hexadecimal, and a hidden id is `-`.
 Once the feed has ended, a line on stdin makes it loop over the same feed again.
 
-    CURSOR VERSION HOME/UUID VERDICT KEY=VALUE DELETED_KEY ...
+    CURSOR VERSION HOME/UUID VERDICT KEY=VALUE KEY=VALUE@EXPIRES_UNIX_MS DELETED_KEY ...
     resolved TIME
     rejected | not-applied
 """

@@ -4,6 +4,7 @@ import contextlib
 import os
 import sys
 from copy import copy
+from datetime import timedelta
 from itertools import chain
 from threading import Thread
 
@@ -53,7 +54,20 @@ def checked(verb: str, receipt: Receipt) -> Receipt:
     return receipt
 
 
+def keeping(counter: str) -> Transaction:
+    return Transaction().put(counter, "x", keep_for=timedelta(hours=1)).get(counter)
+
+
+def kept(receipt: Receipt) -> Receipt:
+    entry = receipt.entry(1)
+    if not entry or not 3_600_000 <= (entry.expires_unix_ms or 0) - entry.unix_ms <= 7_200_000:
+        raise ValueError("wrong expiry")
+    return receipt
+
+
 def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
+    if verb == "keep":
+        return kept(client.transact(keeping(counter)))
     id = (transfer := begin(payer, payee, uuid)).id
 
     def decide(reads: Reads) -> Transaction:
@@ -129,7 +143,10 @@ def feed() -> Feed:
 def show(batch: FeedBatch) -> None:
     for it in batch.transactions:
         writes = (
-            key.hex() + ("" if value is None else f"={value.hex()}") for key, value in it.writes.items()
+            key.hex()
+            + ("" if value is None else f"={value.hex()}")
+            + (f"@{it.expires_unix_ms[key]}" if key in it.expires_unix_ms else "")
+            for key, value in it.writes.items()
         )
         print(
             it.cursor,

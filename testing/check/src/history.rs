@@ -100,6 +100,7 @@ enum StoredFailure {
     Stale,
     IdAhead,
     TimeInDoubt,
+    NoLifetimes,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -242,7 +242,12 @@ impl Workload {
     pub fn worth_resending(reply: &Reply) -> bool {
         !matches!(
             reply,
-            Ok(_) | Err(Failure::IdReused | Failure::IdExpired | Failure::IdAhead | Failure::Stale)
+            Ok(_)
+                | Err(Failure::IdReused
+                    | Failure::IdExpired
+                    | Failure::IdAhead
+                    | Failure::Stale
+                    | Failure::NoLifetimes)
         )
     }
 

@@ -45,7 +45,7 @@ fn outcome(verdict: Verdict) -> Outcome {
 fn ran(results: &str) -> Reply {
     let entry = |text: &str| {
         let (key, value) = text.split_once('=')?;
-        Some((Key::new(key), Row { value: Value::new(value), version: Version::default() }))
+        Some((Key::new(key), Row::new(Value::new(value), Version::default())))
     };
     let result = |text: &str| OperationResult {
         entries: text.split(' ').filter_map(entry).collect(),

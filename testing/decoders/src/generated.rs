@@ -139,7 +139,7 @@ fn result(result: &OperationResult) -> pb::OperationResult {
     let entries = result.entries.iter().map(|(key, row)| {
         let [key, value, version] =
             [key, &row.value[..], &row.version.to_bytes()].map(Bytes::copy_from_slice);
-        pb::Entry { key, value, version }
+        pb::Entry { key, value, version, expires_unix_ms: row.expiry.unix_ms() }
     });
     pb::OperationResult { entries: entries.collect(), more: result.more }
 }

@@ -152,8 +152,7 @@ fn answers_are_written_as_prost_writes_them() {
     let text = |random: &mut Rng| vec![random.u8(..); random.usize(..20_000) >> random.u8(..20)];
     let result = |random: &mut Rng| {
         let (count, more) = (random.usize(..3), random.bool());
-        let entry =
-            |_| (Key::new(text(random)), Row { value: Value::new(text(random)), version: version(random) });
+        let entry = |_| (Key::new(text(random)), Row::new(Value::new(text(random)), version(random)));
         OperationResult { entries: (0..count).map(entry).collect(), more }
     };
     for _ in 0..5000 {

@@ -29,6 +29,8 @@ pub fn trace(owner: &'static str, encoded: &[u8], forms: &mut Vec<Form>) {
         }
     } else if owner == type_name::<Writes>() {
         trace_writes(Reader(bytes()), note);
+    } else if owner.ends_with("::RowTimes") {
+        note(owner, Shape::Tag("RowTimes.bytes", bytes().len() as u8));
     } else if owner.ends_with("::Sealed") {
         let mut from = Reader(bytes());
         while let Some(head) = from.array::<32>() {

@@ -26,6 +26,8 @@ pub enum Feature {
     Archive,
     /// Clients send quiet adds near their bounds, and a reference model judges in place of the list checker.
     Tallies,
+    /// Those clients also put rows that go during the storm.
+    Lifetimes,
     /// Stars form at once.
     Stars,
     CleanStops,
@@ -55,7 +57,7 @@ impl Feature {
     /// So many seeds in a hundred have it.
     pub fn percent(self) -> u32 {
         match self {
-            Self::Gatherers => 50,
+            Self::Gatherers | Self::Lifetimes => 50,
             Self::Archive | Self::UnverifiedWrites => 33,
             Self::CleanStops => 29,
             Self::Lanes | Self::LastingAnchors => 25,
@@ -77,6 +79,7 @@ impl Feature {
             Self::Tallies => {
                 (plan.tallies, plan.jobs, plan.clients) = (true, plan.jobs.max(50) * 2, plan.clients.max(12));
             }
+            Self::Lifetimes => plan.give_lifetimes(&mut self.dice(!plan.seed)),
             Self::Stars => plan.favour_stars(),
             Self::Gatherers => plan.favour_gatherers(),
             Self::CleanStops => plan.stops_cleanly = true,

@@ -10,6 +10,7 @@ fn has(plan: &Plan, feature: Feature) -> bool {
         Feature::Crowding => plan.crowded,
         Feature::Archive => plan.backup.tick.is_some(),
         Feature::Tallies => plan.tallies,
+        Feature::Lifetimes => plan.lifetimes,
         Feature::Stars => plan.limits.busy_adds == 1,
         Feature::CleanStops => plan.stops_cleanly,
         Feature::Renumbering => plan.renumbers,

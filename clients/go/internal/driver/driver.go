@@ -71,6 +71,12 @@ func run(client *tessera.Client, verb, payer, payee, counter, saved string) (tes
 	isPlain := verb == "pay" || verb == "pay-in-time" || verb == "pay-from-copy"
 	var receipt tessera.Receipt
 	switch {
+	case verb == "keep":
+		began := time.Now()
+		receipt, err = client.Transact(ctx, tessera.NewTransaction().PutFor(counter, []byte("x"), time.Hour).Get(counter))
+		if lasts := cmp.Or(receipt.Entry(1), &tessera.Entry{}).Expires.Sub(began); lasts < time.Hour || lasts > 2*time.Hour {
+			err = cmp.Or(err, errors.New("wrong expiry"))
+		}
 	case verb == "outcome":
 		return client.Outcome(ctx, id)
 	case isPlain && isSaved:

@@ -44,6 +44,9 @@ func show(feed iter.Seq2[tessera.FeedBatch, error]) {
 				if line += fmt.Sprintf(" %x", write.Key); !write.Deleted {
 					line += fmt.Sprintf("=%x", write.Value)
 				}
+				if !write.Expires.IsZero() {
+					line += fmt.Sprintf("@%d", write.Expires.UnixMilli())
+				}
 			}
 			fmt.Println(line)
 		}

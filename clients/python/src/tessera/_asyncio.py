@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from os import PathLike
+from datetime import timedelta
 from typing import Self
 
 from ._call import Call
@@ -46,8 +47,8 @@ class AsyncClient(Session):
     async def get(self, key: Data) -> Entry | None:
         return await self._get(key)
 
-    async def put(self, key: Data, value: Data) -> None:
-        await self._only_result(Transaction().put(key, value))
+    async def put(self, key: Data, value: Data, *, keep_for: timedelta | float | None = None) -> None:
+        await self._only_result(Transaction().put(key, value, keep_for=keep_for))
 
     async def delete(self, key: Data) -> None:
         await self._only_result(Transaction().delete(key))

@@ -5,6 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable, Iterable, Iterator
 from os import PathLike
+from datetime import timedelta
 from typing import Self
 
 from ._call import Call
@@ -55,8 +56,8 @@ class Client(Session):
     def get(self, key: Data) -> Entry | None:
         return finish(self._get(key))
 
-    def put(self, key: Data, value: Data) -> None:
-        finish(self._only_result(Transaction().put(key, value)))
+    def put(self, key: Data, value: Data, *, keep_for: timedelta | float | None = None) -> None:
+        finish(self._only_result(Transaction().put(key, value, keep_for=keep_for)))
 
     def delete(self, key: Data) -> None:
         finish(self._only_result(Transaction().delete(key)))

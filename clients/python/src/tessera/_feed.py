@@ -6,7 +6,7 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import cast
@@ -40,6 +40,8 @@ class FeedTransaction:
     verdict: Verdict
     writes: dict[bytes, bytes | None]
     """Each key's new value, or `None` if it was deleted."""
+    expires_unix_ms: dict[bytes, int] = field(default_factory=dict)
+    """When those with a lifetime go. The feed has no write for that."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -178,4 +180,5 @@ class Feed:
 def read_transaction(told: pb.FeedTransaction) -> FeedTransaction:
     id = RequestId(told.id.home_key, told.id.uuid) if told.HasField("id") else None
     writes = {write.key: write.value if write.HasField("value") else None for write in told.writes}
-    return FeedTransaction(told.cursor, told.version, id, Verdict(told.verdict), writes)
+    expiries = {write.key: write.expires_unix_ms for write in told.writes if write.expires_unix_ms}
+    return FeedTransaction(told.cursor, told.version, id, Verdict(told.verdict), writes, expiries)

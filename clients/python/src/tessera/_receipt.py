@@ -30,11 +30,17 @@ class Entry:
     value: bytes
     version: bytes
     """The greatest `Outcome.version` of those that wrote the key. For `Transaction.if_version`, and for sorting."""
+    expires_unix_ms: int | None = None
+    """When the row goes, unless it is kept for good."""
 
     @property
     def unix_ms(self) -> int:
         """The timestamp in its version."""
         return int.from_bytes(self.version[:8]) // 1_000_000
+
+
+def read_entry(told: pb.Entry) -> Entry:
+    return Entry(told.key, told.value, told.version, told.expires_unix_ms or None)
 
 
 @dataclass(frozen=True)
@@ -93,7 +99,7 @@ def read_receipt(id: RequestId | None, response: pb.TransactResponse) -> Receipt
     if outcome is None:
         return None
     results = tuple(
-        OperationResult(tuple(Entry(entry.key, entry.value, entry.version) for entry in it.entries), it.more)
+        OperationResult(tuple(map(read_entry, it.entries)), it.more)
         for it in response.results
     )
     return Receipt(

@@ -4,7 +4,7 @@
 //! message that comes again is merged into the first. A member of a `oneof` replaces any other member.
 
 use prost::encoding::WireType::Varint;
-use tessera_model::Action;
+use tessera_model::{Action, Lifetime};
 
 use super::fields::{Field, Names, Read};
 use crate::encode::{Encode, Sink};
@@ -15,7 +15,7 @@ const ID: Names = Names("RequestId", &["home_key", "uuid"]);
 const GUARD: Names = Names("Guard", &["key", "test", "test", "test", "test", "test", "test", "test"]);
 const OPERATION: Names = Names("Operation", &["kind"; KINDS.len()]);
 /// The members of `Operation.kind`, each with what it is when it has no fields.
-const KINDS: [(Names, Action); 6] = [
+const KINDS: [(Names, Action); 7] = [
     (Names("Get", &["key"]), Action::Get),
     (
         Names("Scan", &["start", "end", "limit", "reverse"]),
@@ -25,6 +25,7 @@ const KINDS: [(Names, Action); 6] = [
     (Names("Delete", &["key"]), Action::Delete),
     (Names("Add", &["key", "delta", "quiet"]), Action::Add(0)),
     (Names("Append", &["key", "suffix"]), Action::Append(&[])),
+    (Names("TimedPut", &["key", "value", "lifetime", "lifetime"]), Action::TimedPut(&[], Lifetime::For(0))),
 ];
 /// A transfer has five.
 const USUAL_STEPS: usize = 8;
@@ -107,12 +108,16 @@ impl<'a> Step<'a> {
             match (field.number, &mut *action) {
                 (1, Scan { start, .. }) => *start = field.bytes()?,
                 (1, _) => self.key = field.bytes()?,
-                (2, Scan { end: bytes, .. } | Put(bytes) | Append(bytes)) => *bytes = field.bytes()?,
+                (2, Scan { end: bytes, .. } | Put(bytes) | TimedPut(bytes, _) | Append(bytes)) => {
+                    *bytes = field.bytes()?
+                }
                 (2, Add(delta) | QuietAdd(delta)) => *delta = field.sint64()?,
                 (3, Scan { limit, .. }) => *limit = field.uint32()?,
                 (3, &mut (Add(delta) | QuietAdd(delta))) => {
                     *action = if field.bool()? { QuietAdd(delta) } else { Add(delta) }
                 }
+                (3, TimedPut(_, lifetime)) => *lifetime = Lifetime::For(field.uint64()?),
+                (4, TimedPut(_, lifetime)) => *lifetime = Lifetime::Until(field.uint64()?),
                 (4, Scan { reverse, .. }) => *reverse = field.bool()?,
                 _ => unreachable!("no other field has a name"),
             }
@@ -153,6 +158,10 @@ impl Encode for Step<'_> {
             Add(delta) => to.message(5, &Fields([key, &[]], [zigzag(delta), 0, 0])),
             QuietAdd(delta) => to.message(5, &Fields([key, &[]], [zigzag(delta), 1, 0])),
             Append(suffix) => to.message(6, &Fields([key, suffix], [0; 3])),
+            TimedPut(value, Lifetime::For(ms)) => to.message(7, &Fields([key, value], [0, ms, 0])),
+            TimedPut(value, Lifetime::Until(unix_ms)) => {
+                to.message(7, &Fields([key, value], [0, 0, unix_ms]))
+            }
         }
     }
 }

@@ -2,15 +2,18 @@
 //!
 //! ```text
 //! write   kind: u8 | key | UUID, for an outcome | value, unless it deletes | version, unless it is the last one's
+//!         | expiry, if it has one
 //! ```
 
-use tessera_model::codec::{Reader, put_string};
-use tessera_model::{Cell, CellView, Uuid, Value, Version};
+use tessera_model::codec::{Reader, put_number, put_string};
+use tessera_model::{Cell, CellView, Expiry, Uuid, Value, Version};
 use xxhash_rust::xxh3::xxh3_128;
 
 const OUTCOME: u8 = 1;
 const DELETES: u8 = 2;
 const SAME_VERSION: u8 = 4;
+/// Only a cluster of version 10 writes it.
+const EXPIRES: u8 = 16;
 
 /// No reader makes room for a longer block.
 pub const BYTES_MAX: usize = 64 << 20;
@@ -22,6 +25,7 @@ pub struct Write {
     pub cell: Cell,
     /// `None` deletes.
     pub value: Option<Value>,
+    pub expiry: Expiry,
 }
 
 /// A [`Write`] that is read where it lies.
@@ -30,11 +34,17 @@ pub struct WriteView<'a> {
     pub version: Version,
     pub cell: CellView<'a>,
     pub value: Option<&'a [u8]>,
+    pub expiry: Expiry,
 }
 
 impl Write {
     pub(crate) fn view(&self) -> WriteView<'_> {
-        WriteView { version: self.version, cell: self.cell.view(), value: self.value.as_deref() }
+        WriteView {
+            version: self.version,
+            cell: self.cell.view(),
+            value: self.value.as_deref(),
+            expiry: self.expiry,
+        }
     }
 }
 
@@ -54,11 +64,15 @@ impl<'a> WriteView<'a> {
         if !is_same {
             to.extend_from_slice(&self.version.to_bytes());
         }
+        if self.expiry.is_set() {
+            to[kind] |= EXPIRES;
+            put_number(to, self.expiry.unix_ms());
+        }
     }
 
     #[inline]
     pub fn decode(from: &mut Reader<'a>, last: Option<Version>) -> Option<Self> {
-        let kind = from.byte().filter(|kind| kind & !(OUTCOME | DELETES | SAME_VERSION) == 0)?;
+        let kind = from.byte().filter(|kind| kind & !(OUTCOME | DELETES | SAME_VERSION | EXPIRES) == 0)?;
         let key = from.string()?;
         let cell = if kind & OUTCOME == 0 {
             CellView::Value(key)
@@ -67,12 +81,18 @@ impl<'a> WriteView<'a> {
         };
         let value = if kind & DELETES == 0 { Some(from.string()?) } else { None };
         let version = if kind & SAME_VERSION == 0 { Version::from_bytes(from.array()?) } else { last? };
-        Some(Self { version, cell, value })
+        let expiry = if kind & EXPIRES == 0 { Expiry::NEVER } else { Expiry::from_unix_ms(from.number()?) };
+        Some(Self { version, cell, value, expiry })
     }
 
     #[inline]
     pub fn to_write(self) -> Write {
-        Write { version: self.version, cell: self.cell.to_cell(), value: self.value.map(Value::new) }
+        Write {
+            version: self.version,
+            cell: self.cell.to_cell(),
+            value: self.value.map(Value::new),
+            expiry: self.expiry,
+        }
     }
 
     /// In the order of cells.
@@ -160,7 +180,8 @@ mod tests {
     #[test]
     fn unknown_kinds_short_writes_and_huge_blocks_are_refused() {
         let (mut bytes, cell) = (Vec::new(), CellView::Outcome(b"home", Uuid([7; 16])));
-        WriteView { version: Version::default(), cell, value: Some(b"value") }.encode(&mut bytes, None);
+        WriteView { version: Version::default(), cell, value: Some(b"value"), expiry: Expiry::NEVER }
+            .encode(&mut bytes, None);
         let decodes = |bytes: &[u8]| WriteView::decode(&mut Reader(bytes), None).is_some();
         assert!(decodes(&bytes));
         assert!((0..bytes.len()).all(|length| !decodes(&bytes[..length])));

@@ -48,7 +48,7 @@ pub struct Part {
     pub from: Timestamp,
     pub to: Timestamp,
     pub resumed: Timestamp,
-    /// Outcomes of ids that are older may have expired.
+    /// Outcomes of ids that are older may have been dropped, and so may values with an earlier expiry.
     pub horizon: Timestamp,
 }
 

@@ -13,6 +13,7 @@ use crate::region::{divide, span_of};
 use crate::{Archive, Gap, GapKind, Region, Result, Write, cells_of};
 
 /// Rows in the order of their cells: values by key, and then outcomes by id. It ends after an error.
+/// Values whose lifetimes were over by its time may be among them.
 pub struct Cut {
     archive: Archive,
     horizon: Timestamp,
@@ -92,9 +93,9 @@ impl Cut {
             // A slice's write wins whatever the row's version, since the row may lack an add with a lower one.
             let row = self.row.take_if(|row| later.as_ref().is_none_or(|write| write.cell == row.cell));
             match later.or(row) {
-                Some(Write { version, cell, value: Some(value) }) => {
+                Some(Write { version, cell, value: Some(value), expiry }) => {
                     let version = if let Cell::Value(_) = cell { version } else { Version::default() };
-                    return Ok(Some((cell, Row { value, version })));
+                    return Ok(Some((cell, Row { value, version, expiry })));
                 }
                 Some(Write { value: None, .. }) => {}
                 None => {

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_model::{AttemptId, Cell, ClusterId, Key, RequestId, Timestamp, Value, Version};
+use tessera_model::{AttemptId, Cell, ClusterId, Expiry, Key, RequestId, Timestamp, Value, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::merge::Merge;
@@ -96,7 +96,7 @@ pub struct Transaction {
     /// Its id, and the value of its outcome's row.
     pub outcome: Option<(RequestId, Value)>,
     /// In the order of keys. `None` deletes.
-    pub writes: Vec<(Key, Option<Value>)>,
+    pub writes: Vec<(Key, Option<Value>, Expiry)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,7 +162,7 @@ impl Stretch {
         let (mut outcome, mut writes) = (None, Vec::new());
         while let Some(write) = merge.next_if(|write| write.version == version)? {
             match (write.cell, write.value) {
-                (Cell::Value(key), value) => writes.push((key, value)),
+                (Cell::Value(key), value) => writes.push((key, value, write.expiry)),
                 (Cell::Outcome(id), Some(value)) => require(
                     outcome.replace((id, value)).is_none(),
                     "two transactions must not share a version",
@@ -186,7 +186,7 @@ impl FeedOptions {
         let hash =
             id.map_or_else(|| xxh3_64(&transaction.cursor.version.to_bytes()), |id| xxh3_64(&id.uuid.0));
         let is_wanted = |key: &Key| self.prefixes.iter().any(|prefix| key.starts_with(prefix));
-        transaction.writes.retain(|(key, _)| is_wanted(key));
+        transaction.writes.retain(|(key, ..)| is_wanted(key));
         let matches = !transaction.writes.is_empty() || id.is_some_and(|id| is_wanted(&id.home));
         (matches && hash % u64::from(self.parts) == u64::from(self.part)).then_some(transaction)
     }

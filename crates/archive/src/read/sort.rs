@@ -147,7 +147,7 @@ mod tests {
             let (home, uuid) = (Key::new(key), Uuid([rng.u8(..2) * 0xFF; 16]));
             let cell = if rng.bool() { Cell::Value(home) } else { Cell::Outcome(RequestId { home, uuid }) };
             let version = Version { at: Timestamp(at), ..Version::default() };
-            Write { version, cell, value: rng.bool().then(|| rng.i64(..).into()) }
+            Write { version, cell, value: rng.bool().then(|| rng.i64(..).into()), expiry: Default::default() }
         });
         let mut writes: Vec<_> = writes.collect();
         let newest: BTreeMap<_, _> = writes.iter().map(|write| (write.cell.clone(), write.clone())).collect();

@@ -38,7 +38,7 @@ fn check_feeds(archive: &Archive, history: &mut History, first: u64) {
 
     let prefix = key(&mut history.rng);
     expected.retain_mut(|it| {
-        it.writes.retain(|(key, _)| key.starts_with(&prefix));
+        it.writes.retain(|(key, ..)| key.starts_with(&prefix));
         !it.writes.is_empty() || it.outcome.as_ref().is_some_and(|(id, _)| id.home.starts_with(&prefix))
     });
     assert_eq!(read(FeedOptions { prefixes: vec![prefix], ..FeedOptions::default() }), expected);

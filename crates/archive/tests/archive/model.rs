@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use tessera_archive::*;
-use tessera_model::{Cell, Key, RequestId, Row, Span, Timestamp, Uuid, Value, Version};
+use tessera_model::{Cell, Expiry, Key, RequestId, Row, Span, Timestamp, Uuid, Value, Version};
 
 use crate::support::*;
 
@@ -46,7 +46,12 @@ impl History {
                 writes.insert((version, outcome(&mut rng)), Some(Value::new(format!("outcome {number}"))));
             }
         }
-        let writes = writes.into_iter().map(|((version, cell), value)| Write { version, cell, value });
+        let writes = writes.into_iter().map(|((version, cell), value)| {
+            let has_lifetime = matches!(cell, Cell::Value(_)) && value.is_some() && version.at.0 % 3 == 0;
+            let expiry =
+                Expiry::from_unix_ms(if has_lifetime { 1_800_000_000_000 + version.at.0 } else { 0 });
+            Write { version, cell, value, expiry }
+        });
         Self { rng, writes: writes.collect() }
     }
 
@@ -62,9 +67,9 @@ impl History {
         let all = self.writes.chunk_by(|a, b| a.version == b.version).map(|writes| {
             let cursor = Cursor { cluster: CLUSTER, version: writes[0].version };
             let mut transaction = Transaction { cursor, outcome: None, writes: Vec::new() };
-            for Write { cell, value, .. } in writes.iter().cloned() {
+            for Write { cell, value, expiry, .. } in writes.iter().cloned() {
                 match cell {
-                    Cell::Value(key) => transaction.writes.push((key, value)),
+                    Cell::Value(key) => transaction.writes.push((key, value, expiry)),
                     Cell::Outcome(id) => transaction.outcome = Some((id, value.unwrap())),
                 }
             }

@@ -114,7 +114,8 @@ fn a_large_object_is_uploaded_and_fetched_in_pieces() {
             tessera_model::Span { start: writes[50].cell.key().clone(), end: writes[170].cell.key().clone() };
         let rows = archive.cut(&span, tessera_model::Timestamp(80)).unwrap();
         assert!(rows.map(Result::unwrap).eq(writes[50..170].iter().map(row)));
-        let values = feed(&archive, 30).unwrap().into_iter().flat_map(|it| it.writes).map(|(_, value)| value);
+        let values =
+            feed(&archive, 30).unwrap().into_iter().flat_map(|it| it.writes).map(|(_, value, _)| value);
         assert!(values.eq(writes[60..].iter().map(|write| write.value.clone())));
         assert_eq!(problems(&archive), [""; 0]);
     }

@@ -65,11 +65,16 @@ pub fn version(at: u64, number: u32) -> Version {
 }
 
 pub fn put(at: u64, key: &str, value: &str) -> Write {
-    Write { version: version(at, 1), cell: Cell::Value(Key::new(key)), value: Some(Value::new(value)) }
+    Write {
+        version: version(at, 1),
+        cell: Cell::Value(Key::new(key)),
+        value: Some(Value::new(value)),
+        expiry: Default::default(),
+    }
 }
 
 pub fn row(write: &Write) -> (Cell, Row) {
-    (write.cell.clone(), Row { value: write.value.clone().unwrap(), version: write.version })
+    (write.cell.clone(), Row::new(write.value.clone().unwrap(), write.version))
 }
 
 pub fn store(archive: &Archive, sealed: Result<Sealed>) -> String {

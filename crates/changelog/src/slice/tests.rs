@@ -55,7 +55,16 @@ fn any_order_of_adds_and_a_trimmed_start_give_the_serial_values() {
         let mut slicer = Slicer::new(vec![Region { span: Span::data(), times }], Timestamp::MAX, vec![]);
         for Line { key, version, delta, value, row_version } in log.into_iter().rev() {
             let cell = CellView::Value(key.as_bytes());
-            slicer.take(version, Write { version: row_version, cell, value: value.as_deref(), delta });
+            slicer.take(
+                version,
+                Write {
+                    version: row_version,
+                    cell,
+                    value: value.as_deref(),
+                    delta,
+                    expiry: Default::default(),
+                },
+            );
         }
         assert_eq!(slicer.finish()[0].writes.to_vec(), serial, "seed {seed}");
     }
@@ -72,7 +81,10 @@ fn memory_goes_by_the_adds_and_not_by_the_pairs_that_have_passed_each_other() {
     let mut slicer = Slicer::new(vec![region], Timestamp::MAX, vec![]);
     for Line { version, delta, value, row_version, .. } in log.into_iter().rev() {
         let cell = CellView::Value(b"a");
-        slicer.take(version, Write { version: row_version, cell, value: value.as_deref(), delta });
+        slicer.take(
+            version,
+            Write { version: row_version, cell, value: value.as_deref(), delta, expiry: Default::default() },
+        );
     }
     let lines = slicer.finish().remove(0).writes;
     assert!(lines.to_vec().into_iter().map(|(.., sum)| sum.unwrap().integer().unwrap()).eq(1..=2000));

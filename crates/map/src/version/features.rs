@@ -44,6 +44,8 @@ features! {
 
     /// Replicas tell each other of the rows' seals, and journal what they find.
     has_seals since V10;
+    /// A put may give its row a lifetime, and shares say how their timestamps become ages.
+    has_lifetimes since V10;
     /// One move adds or drops two replicas.
     has_pairs since V10;
     /// Placement, clocks and outages go by regions.

@@ -88,7 +88,7 @@ fn one_incarnation_never_hears_from_the_disk_of_another() {
 fn loaded_rows_come_no_faster_than_they_are_taken() {
     let inbox = Inbox::new(&Limits::default());
     inbox.open();
-    let row = Row { value: Value::new(vec![0; LOADED_BYTES_MAX / 4]), version: Version::default() };
+    let row = Row::new(Value::new(vec![0; LOADED_BYTES_MAX / 4]), Version::default());
     let load = || inbox.complete_read(Completion::Loaded(vec![(ReadId(0), Some(row.clone()))]));
     std::thread::scope(|scope| {
         scope.spawn(|| (0..100).for_each(|_| load()));
@@ -106,7 +106,7 @@ fn loaded_rows_come_no_faster_than_they_are_taken() {
 fn scanned_rows_count_as_loaded_ones_do() {
     let inbox = Inbox::new(&Limits::default());
     inbox.open();
-    let row = Row { value: Value::new(vec![0; 1000]), version: Version::default() };
+    let row = Row::new(Value::new(vec![0; 1000]), Version::default());
     let page = tessera_protocol::disk::Page { rows: vec![(tessera_model::Key::new("key"), row)], next: None };
     inbox.complete_read(Completion::Scanned(ReadId(0), vec![page]));
     assert_eq!(inbox.state.lock().queues.loaded_bytes, 1003);

@@ -132,7 +132,12 @@ pub(super) fn object_of(
     let mut object = if is_idle { archive.idle_writer(origin) } else { archive.slice_writer(origin) };
     for slice in &shipment.slices {
         let Region { span, times } = slice.region.clone();
-        let writes = slice.writes.iter().map(|(version, cell, value)| WriteView { version, cell, value });
+        let writes = slice.writes.iter().map(|(version, cell, value, expiry)| WriteView {
+            version,
+            cell,
+            value,
+            expiry,
+        });
         object.add_views(tessera_archive::Region { span, times }, NEVER_RESUMED, writes)?;
     }
     object.finish()

@@ -28,7 +28,9 @@ use std::ops::{Index, IndexMut};
 use slotmap::{Key as _, SlotMap};
 use smallvec::SmallVec;
 use tessera_model::warm::warm;
-use tessera_model::{Cell, CellView, Key, OVERHEAD_BYTES, Position, RangeId, Row, Spans, Timestamp, Version};
+use tessera_model::{
+    Age, Cell, CellView, Key, OVERHEAD_BYTES, Position, RangeId, Row, Spans, Timestamp, Version,
+};
 
 pub(crate) use self::heads::{Head, Heads};
 pub(crate) use self::loading::Need;
@@ -109,6 +111,8 @@ pub(crate) struct Footprint {
     pub touches: SmallVec<[Touch; 6]>,
     /// What its scans cover.
     pub spans: Spans,
+    /// Of the share, at its place in the queues.
+    pub age: Age,
 }
 
 #[derive(Clone, Copy)]
@@ -148,15 +152,21 @@ impl Slot {
         }
     }
 
+    /// The same for a reader of this age, who needs no value that has gone.
+    #[inline(always)]
+    pub fn row_at(&self, age: Age) -> Option<Option<&Row>> {
+        if self.content.expiry().has_passed(age) { Some(None) } else { self.row() }
+    }
+
     /// What a write would replace.
     #[inline(always)]
     pub fn met(&self) -> Met {
         if let Some(row) = self.row() { Met::of(self.cell.view(), row) } else { Met::UNKNOWN }
     }
 
-    /// `None` unless it is loaded, and is one or is absent.
+    /// `None` unless it is loaded, and is one or is absent. No tally passes another on a row with a lifetime (L4).
     pub fn integer(&self) -> Option<Option<i64>> {
-        self.row()?.map_or(Some(None), |row| row.value.integer().map(Some))
+        self.row()?.map_or(Some(None), |row| row.added_to()?.value.integer().map(Some))
     }
 
     /// As [`Queue::settle`].

@@ -20,7 +20,11 @@ const FEW_OPERATIONS: usize = 3;
 
 /// No less than the entry takes in an encoded answer.
 pub(crate) fn entry_bytes(key: &Key, row: &Row) -> usize {
-    key.len() + row.value.len() + Version::BYTES + 16
+    key.len() + row.value.len() + Version::BYTES + 16 + expiry_bytes(row)
+}
+
+fn expiry_bytes(row: &Row) -> usize {
+    if row.expiry.is_set() { 1 + varint_bytes(row.expiry.unix_ms()) } else { 0 }
 }
 
 #[derive(Clone, Copy)]
@@ -57,8 +61,9 @@ impl Counting {
     pub fn result_bytes(self, key: &Key, row: &Row) -> usize {
         let Self::Exact { .. } = self else { return entry_bytes(key, row) };
         let value_bytes = if row.value.is_empty() { 0 } else { field_bytes(row.value.len()) };
-        field_bytes(field_bytes(field_bytes(key.len()) + value_bytes + field_bytes(Version::BYTES)))
-            - SHORT_FIELD_BYTES
+        field_bytes(field_bytes(
+            field_bytes(key.len()) + value_bytes + field_bytes(Version::BYTES) + expiry_bytes(row),
+        )) - SHORT_FIELD_BYTES
     }
 }
 

@@ -182,6 +182,10 @@ impl Body {
         self.guards().filter(|step| matches!(step.action, Action::Before(_)))
     }
 
+    pub(crate) fn has_lifetimes(&self) -> bool {
+        self.operations().any(|step| matches!(step.action, Action::TimedPut(..)))
+    }
+
     pub fn has_scans(&self) -> bool {
         self.traits() & traits::SCANS != 0
     }

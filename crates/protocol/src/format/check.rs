@@ -4,7 +4,7 @@ mod list;
 
 use serde::{Deserialize, Serialize};
 use tessera_map::Map;
-use tessera_model::{Cell, Row, Verdict};
+use tessera_model::{Cell, Expiry, Row, Verdict};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::list::{Checklist, NarrowChecklist};
@@ -58,12 +58,12 @@ impl EffectHash {
     }
 
     #[inline(always)]
-    pub fn add(&mut self, Update { cell, value, delta, .. }: Update) {
+    pub fn add(&mut self, Update { cell, value, delta, expiry, .. }: Update) {
         let Some(hash) = &mut self.0 else { return };
         let numbered = hash.with_number(cell.into());
         *hash = match (delta, value) {
             (Some(delta), _) => numbered.with_number(delta.cast_unsigned()),
-            (None, Some(value)) => numbered.with_bytes(value),
+            (None, Some(value)) => numbered.with_bytes(value).with_expiry(expiry),
             (None, None) => numbered,
         };
     }
@@ -124,7 +124,10 @@ impl Digest {
         let hash = results.iter().fold(Fingerprint::default(), |hash, (index, result)| {
             let hash = hash.with_number((*index).into()).with_number(result.more.into());
             result.entries.iter().fold(hash, |hash, (key, row)| {
-                hash.with_bytes(key).with_bytes(&row.value).with_bytes(&row.version.to_bytes())
+                hash.with_bytes(key)
+                    .with_bytes(&row.value)
+                    .with_bytes(&row.version.to_bytes())
+                    .with_expiry(row.expiry)
             })
         });
         Self { part: part.clone(), results: hash.finish() }
@@ -173,12 +176,17 @@ impl Fingerprint {
         Self { hash: xxh3_64_with_seed(bytes, self.hash), ..self }
     }
 
+    #[inline(always)]
+    fn with_expiry(self, expiry: Expiry) -> Self {
+        if expiry.is_set() { self.with_number(expiry.unix_ms()) } else { self }
+    }
+
     pub fn with_row(self, cell: &Cell, row: Option<&Row>) -> Self {
         match (cell, row) {
             (_, None) => self.with_number(0),
             (Cell::Value(_), Some(row)) => Self {
                 attempts: xxh3_64_with_seed(&row.version.attempt.to_bytes(), self.attempts),
-                ..self.with_number(row.version.at.0).with_bytes(&row.value)
+                ..self.with_number(row.version.at.0).with_bytes(&row.value).with_expiry(row.expiry)
             },
             // The store keeps no version for it.
             (Cell::Outcome(_), Some(row)) => self.with_bytes(&row.value),
@@ -207,8 +215,7 @@ mod tests {
     /// Otherwise an upgrade would make sound replicas differ.
     #[test]
     fn the_hash_of_a_row_never_changes() {
-        let row =
-            Row { value: Value::new("100"), version: Version { at: Timestamp(7), ..Version::default() } };
+        let row = Row::new(Value::new("100"), Version { at: Timestamp(7), ..Version::default() });
         let hash = |row| Fingerprint::default().with_row(&Cell::Value(Key::new("a")), row).finish();
         assert_eq!([hash(None) as u16, hash(Some(&row)) as u16], [55889, 22648]);
         assert_eq!([hash(None), hash(Some(&row))], [13730537811256138321, 2444757067182135416]);

@@ -113,7 +113,7 @@ mod tests {
     /// A page is its keys, in capitals where the value is wrong, and `+` if there are more. `?` is no answer.
     fn compare(pages: [&str; 3]) -> (Vec<Finding>, Key) {
         let entry = |packet: u8| {
-            let row = Row { value: Value::new([packet]), version: Version::default() };
+            let row = Row::new(Value::new([packet]), Version::default());
             (Key::new([packet.to_ascii_lowercase()]), row)
         };
         let page = |text: &str| OperationResult {

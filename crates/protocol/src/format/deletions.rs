@@ -1,4 +1,6 @@
 //! W10: where and when values have been deleted. Without that, a copy would take a row that its source has lost for deleted.
+//!
+//! A put with a lifetime counts as a deletion, since its row will go with no further write.
 
 use serde::{Deserialize, Serialize};
 use tessera_model::{Span, Timestamp};

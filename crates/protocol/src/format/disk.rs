@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{Cell, CopyHash, CopyId, Epoch, Key, Opaque, Position, Row, Span, Timestamp};
+use tessera_model::{Age, Cell, CopyHash, CopyId, Epoch, Key, Opaque, Position, Row, Span, Timestamp};
 
 use crate::format::backup::{Intact, Mark, Shipped};
 pub use crate::format::copy_note::CopyNote;
@@ -88,7 +88,7 @@ pub enum StoreEdit {
     Verify(CopyId, CopyHash),
     /// Comes before the rows of an outvoted replica are replaced or cleared. Keep them for an operator, under this number.
     Keep(CopyId),
-    /// Outcomes of the span whose UUID is older than this may be dropped at any time.
+    /// Outcomes of the span whose UUID is older than this may be dropped at any time, and so may values whose expiry is.
     Expire(Span, Timestamp),
     /// For the change log of the archive that was set in this epoch. The first turns the log on. A replay repeats none.
     Resolved(Epoch, Box<Mark>),
@@ -211,6 +211,8 @@ pub struct ScanRead {
     /// Rows that are newer than the store's, or deleted since, for this scan and those after it. Of two
     /// for one key, the later counts.
     pub unstored: Vec<(Key, Option<Row>)>,
+    /// Rows whose expiry has passed by this are absent, the unstored too. No later [`StoreEdit::Expire`] takes any other away.
+    pub age: Age,
 }
 
 /// Scans whose pages there is no room for yet. Each keeps its snapshot, and waits until it is no longer named here, unless it

@@ -15,7 +15,7 @@ use crate::format::attempt::{Share, ShareId};
 pub struct Fence {
     /// For those that began before this.
     pub bound: Timestamp,
-    /// For those that claim a request id from before this (R8).
+    /// For those that claim a request id from before this (R8), or whose age may be lower (L5).
     pub horizon: Timestamp,
     /// It confirms neither the scans nor the read-only attempts that began before this (R6, Q6).
     pub scans: Timestamp,
@@ -23,7 +23,7 @@ pub struct Fence {
 
 impl Fence {
     pub(crate) fn shuts_out(self, share: &Share) -> bool {
-        share.id.attempt.time < self.bound || share.claim_time().is_some_and(|time| time < self.horizon)
+        share.id.attempt.time < self.bound || share.claim_time() < self.horizon
     }
 
     pub(crate) fn join(self, other: Fence) -> Fence {

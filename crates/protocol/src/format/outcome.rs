@@ -102,7 +102,7 @@ mod tests {
         let digest = Some(postcard::from_bytes(&[7; 32]).unwrap());
         let row =
             OutcomeRow { digest, outcome: Recorded { verdict: Verdict::Committed, epoch: Epoch(epoch) } };
-        Row { value: Value::new(row.encode(version, keys, &mut [0; BYTES_MAX])), version: Version::default() }
+        Row::new(Value::new(row.encode(version, keys, &mut [0; BYTES_MAX])), Version::default())
     }
 
     #[test]

@@ -51,8 +51,9 @@ impl Preimage {
     }
 
     /// `None` unless the next write of the key has met a row that cannot have followed from ours, which must have all writes
-    /// up to its version. The result is ours, with the tallies that have followed without a break.
+    /// up to its version. The result is ours, with the tallies that have followed without a break. One with a lifetime may have gone.
     pub(crate) fn contradict(of_key: &[Self], ours: &Row, last_deletion: Timestamp) -> Option<Row> {
+        let ours = ours.added_to()?;
         let later = &of_key[of_key.partition_point(|it| it.write <= ours.version)..];
         let differs = match later.first()?.met {
             Some(met) => met.0 <= ours.version && met != digest(ours),

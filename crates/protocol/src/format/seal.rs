@@ -6,17 +6,17 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tessera_model::{CellView, Row, Version};
+use tessera_model::{CellView, Expiry, Row, Version};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// What a row adds to its seal. An outcome counts without its home and its version.
 #[inline]
-pub fn row_hash(cell: CellView, version: Version, value: &[u8]) -> u64 {
+pub fn row_hash(cell: CellView, version: Version, expiry: Expiry, value: &[u8]) -> u64 {
     let name = match cell {
         CellView::Value(key) => xxh3_64_with_seed(&version.to_bytes(), xxh3_64(key)),
         CellView::Outcome(_, uuid) => !xxh3_64(&uuid.0),
     };
-    xxh3_64_with_seed(value, name)
+    xxh3_64_with_seed(value, name ^ expiry.unix_ms())
 }
 
 /// The row that a write replaces, as the replica had it in memory.
@@ -27,9 +27,14 @@ impl Met {
     /// The write is blind, so the store looks the row up. It also does for a row that happens to have this hash.
     pub const UNKNOWN: Self = Self(1);
 
+    /// The store also looks up a row with a lifetime, since only it knows whether that still counts (L5).
     #[inline]
     pub fn of(cell: CellView, row: Option<&Row>) -> Self {
-        Self(row.map_or(0, |row| row_hash(cell, row.version, &row.value)))
+        match row {
+            None => Self(0),
+            Some(row) if row.expiry.is_set() => Self::UNKNOWN,
+            Some(row) => Self(row_hash(cell, row.version, row.expiry, &row.value)),
+        }
     }
 
     /// It is zero if there was no row.

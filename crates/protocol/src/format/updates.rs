@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_model::codec::{Reader, put_number, put_signed};
-use tessera_model::{CellView, Row, Version};
+use tessera_model::{CellView, Expiry, Row, Version};
 
 use crate::Body;
 use crate::format::writes::{Write, Writes};
@@ -20,6 +20,8 @@ const ADDED: u8 = 3;
 const PASSED: u8 = 4;
 /// Those of the next rider follow. Its number says nothing.
 const NEXT_RIDER: u8 = 5;
+/// A value of the body, and its expiry. Since cluster version 10.
+const TIMED: u8 = 6;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Update<'a> {
@@ -30,6 +32,7 @@ pub(crate) struct Update<'a> {
     pub delta: Option<i64>,
     /// The version that the row keeps, since it is later than the rider's.
     pub passer: Option<Version>,
+    pub expiry: Expiry,
 }
 
 /// What all the riders together do to one cell.
@@ -62,8 +65,12 @@ impl Updates {
 
     /// The value must lie in the body.
     #[inline(always)]
-    pub(crate) fn refer(&mut self, cell: u16, body: &Body, value: &[u8]) {
-        self.begin(cell, GIVEN, [value.as_ptr().addr() - body.bytes().as_ptr().addr(), value.len()]);
+    pub(crate) fn refer(&mut self, cell: u16, body: &Body, value: &[u8], expiry: Expiry) {
+        let kind = if expiry.is_set() { TIMED } else { GIVEN };
+        self.begin(cell, kind, [value.as_ptr().addr() - body.bytes().as_ptr().addr(), value.len()]);
+        if expiry.is_set() {
+            put_number(&mut self.0, expiry.unix_ms());
+        }
     }
 
     pub(crate) fn set(&mut self, cell: u16, value: &[u8]) {
@@ -103,7 +110,7 @@ impl Updates {
                 break;
             };
             let (Some(delta), index) = (delta, usize::from(cell)) else { continue };
-            let Some(row) = row(cell) else { continue };
+            let Some(row) = row(cell).map(|row| row.and_then(Row::added_to)) else { continue };
             let stored = || row.map_or(Some(0), |row| row.value.integer());
             let former = sums.get(index).copied().flatten().or_else(stored);
             let Some(sum) = former.and_then(|former: i64| former.checked_add(delta)) else { continue };
@@ -176,12 +183,12 @@ impl<'a> UpdateWriter<'a> {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, cell: CellView, Update { rider, value, delta, passer, .. }: Update) {
+    pub fn push(&mut self, cell: CellView, Update { rider, value, delta, passer, expiry, .. }: Update) {
         let version = self.first.of_rider(rider);
         if std::mem::replace(&mut self.rider, rider) != rider {
             self.writes.begin(version);
         }
-        self.writes.push(version, Write { version: passer.unwrap_or(version), cell, value, delta });
+        self.writes.push(version, Write { version: passer.unwrap_or(version), cell, value, delta, expiry });
     }
 }
 
@@ -226,12 +233,13 @@ fn read<'a>(from: &mut Reader<'a>, body: &'a Body, rider: usize) -> Option<Updat
     let (cell, kind) = (from.number()?, from.byte()?);
     let value = match kind {
         DELETED => None,
-        GIVEN => Some(body.bytes().get(from.number::<usize>()?..)?.get(..from.number::<usize>()?)?),
+        GIVEN | TIMED => Some(body.bytes().get(from.number::<usize>()?..)?.get(..from.number::<usize>()?)?),
         _ => Some(from.string()?),
     };
-    let delta = if kind >= ADDED { Some(from.signed()?) } else { None };
+    let delta = if matches!(kind, ADDED | PASSED) { Some(from.signed()?) } else { None };
     let passer = if kind == PASSED { Some(Version::from_bytes(from.array()?)) } else { None };
-    Some(Update { rider, cell, value, delta, passer })
+    let expiry = if kind == TIMED { Expiry::from_unix_ms(from.number()?) } else { Expiry::NEVER };
+    Some(Update { rider, cell, value, delta, passer, expiry })
 }
 
 impl Serialize for Updates {

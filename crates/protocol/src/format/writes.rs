@@ -3,6 +3,7 @@
 //! ```text
 //! version   0 | version                                            for the cells that follow
 //! cell      kind: u8 | key | UUID, for an outcome | value, unless it is deleted
+//! timed     kind: u8 | key | value | expiry
 //! tally     kind: u8 | key | sum | delta | the row's version, if that is a later one
 //! ```
 
@@ -11,8 +12,8 @@ use std::{fmt, iter};
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tessera_model::codec::{Reader, put_signed, put_string};
-use tessera_model::{Cell, CellView, Key, OVERHEAD_BYTES, Row, Span, Uuid, Value, Version};
+use tessera_model::codec::{Reader, put_number, put_signed, put_string};
+use tessera_model::{Cell, CellView, Expiry, Key, OVERHEAD_BYTES, Row, Span, Uuid, Value, Version};
 
 const VERSION: u8 = 0;
 /// The bits of a cell's kind.
@@ -21,6 +22,8 @@ const OUTCOME: u8 = 2;
 const DELETED: u8 = 4;
 const TALLY: u8 = 8;
 const PASSED: u8 = 16;
+/// Since cluster version 10.
+const TIMED: u8 = 32;
 
 /// What any number of transactions wrote, oldest first.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -35,23 +38,24 @@ pub struct Write<'a> {
     pub value: Option<&'a [u8]>,
     /// What a tally has added. Its value is then one replica's sum, which means nothing on the rows of another (Q4).
     pub delta: Option<i64>,
+    pub expiry: Expiry,
 }
 
 /// Q4: what a tally of this version makes of the row. Only a row that has gone wrong gives `None`.
 #[inline]
 pub(crate) fn sum(row: Option<&Row>, delta: i64, version: Version) -> Option<Row> {
-    let Some(row) = row else { return Some(Row { value: delta.into(), version }) };
-    Some(Row { value: row.value.integer()?.checked_add(delta)?.into(), version: version.max(row.version) })
+    let Some(row) = row.and_then(Row::added_to) else { return Some(Row::new(delta.into(), version)) };
+    Some(Row::new(row.value.integer()?.checked_add(delta)?.into(), version.max(row.version)))
 }
 
 impl<'a> Write<'a> {
-    pub(crate) fn of(cell: CellView<'a>, row: Option<&'a Row>) -> Self {
-        let version = row.map(|row| row.version).unwrap_or_default();
-        Self { version, cell, value: row.map(|row| &*row.value), delta: None }
+    pub fn of(cell: CellView<'a>, row: Option<&'a Row>) -> Self {
+        let (version, expiry) = row.map(|row| (row.version, row.expiry)).unwrap_or_default();
+        Self { version, cell, value: row.map(|row| &*row.value), delta: None, expiry }
     }
 
-    pub(crate) fn row(&self) -> Option<Row> {
-        self.value.map(|value| Row { value: Value::new(value), version: self.version })
+    pub fn row(&self) -> Option<Row> {
+        self.value.map(|value| Row { value: Value::new(value), version: self.version, expiry: self.expiry })
     }
 }
 
@@ -61,7 +65,7 @@ impl Writes {
         let mut writes = Self::default();
         writes.begin(version);
         for (cell, value) in cells {
-            writes.push(version, Write { version, cell: cell.view(), value: value.as_deref(), delta: None });
+            writes.push(version, Write { version, value: value.as_deref(), ..Write::of(cell.view(), None) });
         }
         writes
     }
@@ -79,16 +83,20 @@ impl Writes {
 
     /// `begun` is the version that was begun last.
     #[inline(always)]
-    pub(crate) fn push(&mut self, begun: Version, Write { version, cell, value, delta }: Write) {
+    pub(crate) fn push(&mut self, begun: Version, Write { version, cell, value, delta, expiry }: Write) {
         let uuid = if let CellView::Outcome(_, uuid) = cell { Some(uuid) } else { None };
         let tally = delta.map_or(0, |_| if version == begun { TALLY } else { TALLY | PASSED });
-        self.0.push(CELL | uuid.map_or(0, |_| OUTCOME) | value.map_or(DELETED, |_| 0) | tally);
+        let timed = if expiry.is_set() { TIMED } else { 0 };
+        self.0.push(CELL | timed | uuid.map_or(0, |_| OUTCOME) | value.map_or(DELETED, |_| 0) | tally);
         put_string(&mut self.0, cell.key());
         if let Some(uuid) = uuid {
             self.0.extend_from_slice(&uuid.0);
         }
         if let Some(value) = value {
             put_string(&mut self.0, value);
+        }
+        if expiry.is_set() {
+            put_number(&mut self.0, expiry.unix_ms());
         }
         if let Some(delta) = delta {
             put_signed(&mut self.0, delta);
@@ -98,7 +106,7 @@ impl Writes {
         }
     }
 
-    pub(crate) fn append(&mut self, later: &Self) {
+    pub fn append(&mut self, later: &Self) {
         self.0.extend_from_slice(&later.0);
     }
 
@@ -203,7 +211,7 @@ fn read<'a>(from: &mut Reader<'a>, version: &mut Version) -> Option<Option<Write
     if kind == VERSION {
         *version = Version::from_bytes(from.array()?);
         return Some(None);
-    } else if kind & !(OUTCOME | DELETED) != CELL && kind & !PASSED != CELL | TALLY {
+    } else if kind & !(OUTCOME | DELETED) != CELL && kind & !PASSED != CELL | TALLY && kind != CELL | TIMED {
         // A later version's cell must not pass for a plain row.
         return None;
     }
@@ -211,9 +219,10 @@ fn read<'a>(from: &mut Reader<'a>, version: &mut Version) -> Option<Option<Write
     let cell =
         if kind & OUTCOME == 0 { CellView::Value(key) } else { CellView::Outcome(key, Uuid(from.array()?)) };
     let value = if kind & DELETED == 0 { Some(from.string()?) } else { None };
+    let expiry = if kind & TIMED == 0 { Expiry::NEVER } else { Expiry::from_unix_ms(from.number()?) };
     let delta = if kind & TALLY == 0 { None } else { Some(from.signed()?) };
     let version = if kind & PASSED == 0 { *version } else { Version::from_bytes(from.array()?) };
-    Some(Some(Write { version, cell, value, delta }))
+    Some(Some(Write { version, cell, value, delta, expiry }))
 }
 
 impl Serialize for Writes {
@@ -235,7 +244,9 @@ impl<'de> Deserialize<'de> for Writes {
 
 impl fmt::Debug for Writes {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let shown = |Write { version, cell, value, delta }| (version, cell, value.map(Value::new), delta);
+        let shown = |Write { version, cell, value, delta, expiry }| {
+            (version, cell, value.map(Value::new), delta, expiry.unix_ms())
+        };
         f.debug_list().entries(self.iter().map(shown)).finish()
     }
 }
@@ -250,6 +261,6 @@ mod tests {
             let bytes = [&[kind][..], &[0; 64]].concat();
             read(&mut Reader(&bytes), &mut Version::default()).is_some()
         };
-        assert_eq!(Vec::from_iter((0..=u8::MAX).filter(is_read)), [0, 1, 3, 5, 7, 9, 25]);
+        assert_eq!(Vec::from_iter((0..=u8::MAX).filter(is_read)), [0, 1, 3, 5, 7, 9, 25, 33]);
     }
 }

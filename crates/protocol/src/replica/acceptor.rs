@@ -8,15 +8,16 @@ mod scans;
 mod voter;
 mod witness;
 
+use tessera_map::Map;
 use tessera_map::Range;
-use tessera_model::{GenerationId, Span, Timestamp};
+use tessera_model::{Age, GenerationId, Span, Timestamp};
 
 use self::scans::Scans;
 pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
 use super::records::Records;
 use crate::context::Context;
-use crate::format::attempt::{Ballot, Decision, ShareId, Vote};
+use crate::format::attempt::{Ballot, Decision, Share, ShareId, Vote};
 use crate::format::floor::{Fence, Fences};
 use crate::format::message::{Notice, Stance};
 use crate::format::trust::timestamp_cache::{PriorTimestamps, TimestampCache};
@@ -105,6 +106,17 @@ impl Acceptor {
         self.votes_above = self.votes_above.max(at);
         self.scans.forget_up_to(at);
         self.raise_highest(at);
+    }
+
+    /// L3: no attempt gets a lower age than one that the replica has witnessed. `None` if the share's limit is in the way.
+    #[inline]
+    fn least_vote(&self, map: &Map, share: &Share) -> Option<Timestamp> {
+        let (time, limit) = (share.id.attempt.time, share.ageing.limit.unwrap_or(Age(Timestamp::MAX)));
+        if self.highest_witnessed <= time.min(limit.0) || !map.version().has_lifetimes() {
+            return Some(time);
+        }
+        let age = map.ageing().at(self.highest_witnessed);
+        (age <= limit).then_some(time.max(age.0))
     }
 
     fn raise_highest(&mut self, at: Timestamp) {

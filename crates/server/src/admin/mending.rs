@@ -2,7 +2,7 @@
 
 use tessera_api::{Invalid, pb};
 use tessera_map::Map;
-use tessera_model::{Cell, Key, RangeId, RequestId, Row, Span, Value, Version};
+use tessera_model::{Cell, Expiry, Key, RangeId, RequestId, Row, Span, Value, Version};
 use tessera_node::{Handle, MendError, Mending};
 use tessera_protocol::mend::Objection;
 use tonic::Status;
@@ -71,7 +71,8 @@ impl<'a> Replica<'a> {
     fn change(&self, row: &pb::StoredRow) -> Result<(Cell, Option<Row>), Invalid> {
         let version =
             row.version[..].try_into().map_err(|_| Invalid::new("version", "must have 24 bytes"))?;
-        let stored = |value| Row { value: Value::new(value), version: Version::from_bytes(version) };
+        let expiry = Expiry::from_unix_ms(row.expires_unix_ms);
+        let stored = |value| Row { value: Value::new(value), version: Version::from_bytes(version), expiry };
         Ok((self.cell(&row.key)?, row.value.as_ref().map(stored)))
     }
 }
@@ -86,6 +87,7 @@ fn encode_row((cell, row): (Cell, Option<Row>)) -> pb::StoredRow {
     pb::StoredRow {
         key: cell.listed().to_vec().into(),
         version: row.as_ref().map(|row| row.version).unwrap_or_default().to_bytes().to_vec().into(),
+        expires_unix_ms: row.as_ref().map_or(0, |row| row.expiry.unix_ms()),
         value: row.map(|row| row.value.to_vec().into()),
     }
 }

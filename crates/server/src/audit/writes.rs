@@ -49,7 +49,7 @@ fn describe(request: &RequestView) -> (String, usize) {
     let (mut words, writes) = (String::new(), || request.steps().iter().filter(|step| step.action.writes()));
     for step in writes() {
         let verb = match step.action {
-            Action::Put(_) => "put",
+            Action::Put(_) | Action::TimedPut(..) => "put",
             Action::Delete => "delete",
             Action::Append(_) => "append",
             _ => "add",

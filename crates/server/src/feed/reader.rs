@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use tessera_api::pb;
 use tessera_archive::{Archive, Cursor, Error, Event, Feed, FeedOptions, Transaction};
-use tessera_model::Verdict;
+use tessera_model::{Expiry, Key, Value, Verdict};
 use tessera_protocol::disk::verdict_of;
 use tokio::sync::mpsc::Sender;
 use tonic::Status;
@@ -115,9 +115,10 @@ impl Reader {
     fn add(&mut self, Transaction { cursor, outcome, writes }: Transaction) {
         let verdict = outcome.as_ref().and_then(|(_, row)| verdict_of(row)).unwrap_or(Verdict::Committed);
         let id = outcome.map(|(id, _)| id).filter(|id| self.caller.can_read(&id.home));
-        let write = |(key, value): &(tessera_model::Key, Option<tessera_model::Value>)| pb::FeedWrite {
+        let write = |(key, value, expiry): &(Key, Option<Value>, Expiry)| pb::FeedWrite {
             key: self.keep(key),
             value: value.as_deref().map(|value| self.keep(value)),
+            expires_unix_ms: expiry.unix_ms(),
         };
         let transaction = pb::FeedTransaction {
             writes: writes.iter().map(write).collect(),

@@ -103,7 +103,7 @@ impl Accounts {
     pub fn with_met(&self, writes: Writes, balances: &mut [Met]) -> StoreEdit {
         let met = writes.iter().map(|write| match self.number_of(write.cell) {
             Some(number) => {
-                let row = write.value.map(|value| Row { value: Value::new(value), version: write.version });
+                let row = write.value.map(|value| Row::new(Value::new(value), write.version));
                 std::mem::replace(&mut balances[number], Met::of(write.cell, row.as_ref()))
             }
             None if matches!(write.cell, CellView::Outcome(..)) => Met::of(write.cell, None),
@@ -130,8 +130,13 @@ impl Accounts {
 
 pub fn read_statement(store: &Store, account: &Key) {
     let [start, end] = [b"/", b"0"].map(|suffix| Key::new([&account[..], suffix].concat()));
-    let scan =
-        ScanRead { span: Span { start, end }, reverse: false, rows_max: STATEMENT_ROWS, unstored: vec![] };
+    let scan = ScanRead {
+        span: Span { start, end },
+        reverse: false,
+        rows_max: STATEMENT_ROWS,
+        unstored: vec![],
+        age: Default::default(),
+    };
     store
         .begin_scans(ReadId(0), vec![scan], ScanBudget { rows: STATEMENT_ROWS, bytes: 1 << 20 })
         .run()

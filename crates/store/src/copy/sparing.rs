@@ -109,6 +109,6 @@ fn add_either(rows: &Rows, draft: &mut Draft, theirs: StoredRow, spared: &Spared
         Kept::Ours(Some(ours)) => ours,
     };
     let mut stored = Vec::new();
-    family.append_row(KeySum::of(key), RowView { value: &ours.value, version: ours.version }, &mut stored);
+    family.append_row(KeySum::of(key), RowView::from(&ours), &mut stored);
     draft.add_row(&rows.tables, (family, key, &stored))
 }

@@ -7,19 +7,21 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use tessera_model::{Key, LISTING_PREFIX, Row};
+use tessera_model::{Age, Key, LISTING_PREFIX, Row};
 use tessera_protocol::disk::{Completion, Page, ReadId, ScanBudget, ScanRead};
 
 use super::Walk;
 use crate::Error;
-use crate::cell::Family;
+use crate::cell::{self, Family};
 use crate::rows::{Rows, Snapshot};
+use crate::tables::Hold;
 
 /// Scans that have their snapshot, and may run at any later time.
 pub struct Scans<'a> {
     pub id: ReadId,
     scans: Vec<ScanRead>,
     scanner: Scanner<'a>,
+    _hold: Option<Hold>,
 }
 
 impl<'a> Scans<'a> {
@@ -35,10 +37,11 @@ impl<'a> Scans<'a> {
         }
         let start = scans.iter().map(|scan| &scan.span.start[..]).min().unwrap_or_default();
         let end = scans.iter().map(|scan| &scan.span.end[..]).max().unwrap_or_default();
+        let hold = scans.iter().map(|scan| scan.age).min().map(|age| rows.tables.expiry.lock().hold(age));
         let snapshot = Snapshot::take(rows, families, start.to_vec()..end.to_vec());
         let scanner =
             Scanner { rows, families, snapshot, budget, known: BTreeMap::new(), walked: RangeSet::new() };
-        Self { id, scans, scanner }
+        Self { id, scans, scanner, _hold: hold }
     }
 
     pub fn run(mut self) -> Result<Completion, Error> {
@@ -57,7 +60,7 @@ impl<'a> Scans<'a> {
     }
 
     fn read(&mut self) -> Result<Completion, Error> {
-        let Self { id, scans, scanner } = self;
+        let Self { id, scans, scanner, .. } = self;
         let mut pages: Vec<Page> = Vec::with_capacity(scans.len());
         for scan in scans {
             let found = pages.last().into_iter().flat_map(|page| &page.rows);
@@ -88,7 +91,12 @@ struct Scanner<'a> {
 impl Scanner<'_> {
     fn page(&mut self, scan: &ScanRead) -> Result<Page, Error> {
         let (span, reverse) = (scan.span.start.clone()..scan.span.end.clone(), scan.reverse);
-        let mut filler = Filler { rows_max: scan.rows_max, budget: &mut self.budget, page: Page::default() };
+        let mut filler = Filler {
+            age: scan.age,
+            rows_max: scan.rows_max,
+            budget: &mut self.budget,
+            page: Page::default(),
+        };
         let mut known = directed(self.known.range(span.clone()), reverse).peekable();
         let mut gaps = Vec::new();
         for Range { start, end } in self.walked.gaps(&span) {
@@ -115,7 +123,9 @@ impl Scanner<'_> {
                     replaced = **other == *key;
                     filler.add_known(other, row);
                 }
-                if !replaced && filler.offer(key) {
+                let has_gone =
+                    self.families != [Family::Outcomes] && cell::expiry_of(stored).has_passed(scan.age);
+                if !replaced && !has_gone && filler.offer(key) {
                     filler.add(key, self.families[0].decode_row(stored)?);
                 }
                 match (filler.is_full(), reverse) {
@@ -141,6 +151,7 @@ fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> 
 }
 
 struct Filler<'a> {
+    age: Age,
     rows_max: usize,
     budget: &'a mut ScanBudget,
     page: Page,
@@ -166,7 +177,7 @@ impl Filler<'_> {
     }
 
     fn add_known(&mut self, key: &Key, row: &Option<Row>) {
-        if let Some(row) = row.as_ref().filter(|_| self.offer(key)) {
+        if let Some(row) = row.as_ref().filter(|row| row.at(self.age).is_some() && self.offer(key)) {
             self.add(key, row.clone());
         }
     }

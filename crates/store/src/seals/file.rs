@@ -17,7 +17,7 @@ use crate::{checksum, folder};
 
 const NAME: &str = "seals";
 /// Raise it with any change to what is stored, to a row's hash or to a key's suffix.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Stored {

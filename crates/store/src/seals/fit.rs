@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use tessera_model::{Cell, Row, Span};
-use tessera_protocol::disk::row_hash;
 
 use super::pass::Pass;
 use super::proof::{gap_of, holes_in};
 use super::stretches::bounds_of;
-use super::sums::{Sums, time_of};
-use crate::cell::{self, Family};
+use super::sums::{Sums, Term, time_of};
+use crate::cell::{self, Family, RowView};
 use crate::rows::Rows;
 use crate::{Error, Store};
 
@@ -46,32 +45,33 @@ fn fit<'a>(
     let (family, holes) = (pass.family, holes_in(rows, pass.family, &pass.keys)?);
     let is_lost = |key: &[u8]| holes.iter().any(|hole| *hole.start <= *key && *key < *hole.end);
     let mut ours = BTreeMap::new();
-    let note = |key: &[u8], hash| {
+    let note = |key: &[u8], row| {
         if offered.contains_key(key) || is_lost(key) {
-            ours.insert(key.to_vec(), hash);
+            ours.insert(key.to_vec(), row);
         }
     };
     let Some(mut gap) = gap_of(rows, pass, note)? else {
         return Ok((holes.is_empty() && !pass.stretch.is_broken).then(Vec::new));
     };
-    for (key, hash) in ours.extract_if(.., |key, _| is_lost(key)) {
-        gap.add(time_of(family, &key), hash, 0);
+    for (_, row) in ours.extract_if(.., |key, _| is_lost(key)) {
+        gap.take_in(row, 0);
     }
-    let our_hash = |key: &[u8]| ours.get(key).copied().unwrap_or_default();
+    let our = |key: &[u8]| ours.get(key).copied().unwrap_or(Term::of(family, key, None));
+    let their = |key: &[u8]| term(family, key, offered[key]);
     let apply = |mut gap: Sums, keys: &[&[u8]]| {
-        keys.iter()
-            .for_each(|key| gap.add(time_of(family, key), our_hash(key).wrapping_sub(hash(offered[key])), 0));
+        keys.iter().flat_map(|key| [our(key), their(key).negated()]).for_each(|term| gap.take_in(term, 0));
         gap
     };
-    let differing = offered.keys().copied().filter(|key| our_hash(key) != hash(offered[key]));
+    let differing = offered.keys().copied().filter(|key| our(key) != their(key));
     let (lost, others): (Vec<_>, Vec<_>) = differing.partition(|key| is_lost(key));
-    let missing: Vec<_> = others.iter().copied().filter(|key| our_hash(key) == 0).collect();
+    let missing: Vec<_> = others.iter().copied().filter(|key| our(key).hash == 0).collect();
     let (gap, counted_from) = (apply(gap, &lost), rows.seals.counted_from());
     let mut tries = [&[][..]].into_iter().chain(others.chunks(1)).chain([&missing[..], &others]);
     let found = tries.find(|keys| apply(gap.clone(), keys).is_zero(counted_from));
     Ok(found.map(|keys| lost.iter().chain(keys).map(|key| offered[key]).collect()))
 }
 
-fn hash((cell, row): &Change) -> u64 {
-    row.as_ref().map_or(0, |row| row_hash(cell.view(), row.version, &row.value))
+fn term(family: Family, key: &[u8], (cell, row): &Change) -> Term {
+    let time = time_of(family, key, row.as_ref().map(|row| row.expiry).unwrap_or_default());
+    Term { time, hash: row.as_ref().map_or(0, |row| RowView::from(row).hash(cell.view())) }
 }

@@ -9,7 +9,7 @@ use rocksdb::{DBRawIterator, ReadOptions};
 use tessera_budget::Work;
 
 use super::stretches::Stretch;
-use super::sums::hash_of;
+use super::sums::Term;
 use crate::cell::{Bounds, Family};
 use crate::rows::{Buffers, Replaced, Rows};
 use crate::{Error, row_checksum};
@@ -29,8 +29,8 @@ pub struct Pass<'a> {
     checksums: u64,
 }
 
-/// For each key that the buffers have: what its writes replace, and the hash of the row that they leave.
-pub type Undrained = BTreeMap<Vec<u8>, (Replaced, u64)>;
+/// For each key that the buffers have: what its writes replace, and the row that they leave.
+pub type Undrained = BTreeMap<Vec<u8>, (Replaced, Term)>;
 
 impl<'a> Pass<'a> {
     /// Over the stretch that has this key. It reads nothing yet.
@@ -54,10 +54,10 @@ impl<'a> Pass<'a> {
                 leaf.check()?;
                 for (offset, replaced) in leaf.folded(self.family) {
                     let (key, stored) = leaf.at(offset);
-                    let earlier = undrained.get(key).map(|(first, hash)| first.then(|| *hash, replaced));
+                    let earlier = undrained.get(key).map(|(first, left)| first.then(|| left.hash, replaced));
                     undrained.insert(
                         key.to_vec(),
-                        (earlier.unwrap_or(replaced), hash_of(self.family, key, stored)),
+                        (earlier.unwrap_or(replaced), Term::of(self.family, key, stored)),
                     );
                 }
             }
@@ -69,7 +69,7 @@ impl<'a> Pass<'a> {
     pub fn read(
         &mut self,
         work: Work,
-        mut visit: impl FnMut(&[u8], u64, usize) -> bool,
+        mut visit: impl FnMut(&[u8], Term, usize) -> bool,
     ) -> Result<(), Error> {
         let (tables, family, budget) = (&mut self.tables, self.family, &self.rows.tables.budget);
         let checksums = &mut self.checksums;
@@ -80,7 +80,7 @@ impl<'a> Pass<'a> {
                 let Some((key, stored)) = tables.item() else { return Ok(tables.status().map(|()| false)?) };
                 row_checksum::check(key, stored)?;
                 step_bytes += key.len() + stored.len();
-                if !visit(key, hash_of(family, key, Some(stored)), key.len() + stored.len()) {
+                if !visit(key, Term::of(family, key, Some(stored)), key.len() + stored.len()) {
                     return Ok(false);
                 }
                 *checksums ^= row_checksum::bits(stored);

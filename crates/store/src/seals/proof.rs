@@ -5,7 +5,7 @@ use tessera_model::{Cell, Span};
 
 use super::pass::Pass;
 use super::stretches::{bounds_of, span_of};
-use super::sums::{Sums, time_of};
+use super::sums::{Sums, Term};
 use crate::cell::{self, Bounds, Family, SHORT_KEY_BYTES_MAX};
 use crate::damage::Losses;
 use crate::rows::Rows;
@@ -211,24 +211,28 @@ fn prove(rows: &Rows, family: Family, key: &[u8]) -> Result<(Verdict, Bounds, u6
 }
 
 /// What the rows are short of their seal, if they have one. `note` is shown the hash of each row, and the last for a key counts.
-pub fn gap_of(rows: &Rows, pass: &mut Pass, mut note: impl FnMut(&[u8], u64)) -> Result<Option<Sums>, Error> {
+pub fn gap_of(
+    rows: &Rows,
+    pass: &mut Pass,
+    mut note: impl FnMut(&[u8], Term),
+) -> Result<Option<Sums>, Error> {
     let Some(seal) = pass.stretch.seal.clone() else { return Ok(None) };
     let (family, counted_from) = (pass.family, rows.seals.counted_from());
     let (undrained, mut found) = (pass.undrained()?, seal.sums.emptied());
     // A write that has met a row counts it as it met it, whatever the tables have.
     let mut met =
         undrained.iter().filter(|(_, (replaced, _))| !replaced.is_blind).map(|(key, _)| key).peekable();
-    pass.read(Work::Copy, |key, hash, _| {
+    pass.read(Work::Copy, |key, row, _| {
         while met.next_if(|other| other[..] < *key).is_some() {}
-        if met.peek().is_none_or(|other| other[..] != *key) && time_of(family, key) >= counted_from {
-            found.add(time_of(family, key), hash, 0);
+        if met.peek().is_none_or(|other| other[..] != *key) && row.time >= counted_from {
+            found.take_in(row, 0);
         }
-        note(key, hash);
+        note(key, row);
         true
     })?;
-    for (key, (replaced, hash)) in &undrained {
-        found.add(time_of(family, key), replaced.hash, 0);
-        note(key, *hash);
+    for (key, (replaced, left)) in &undrained {
+        found.take_in(Term::met(family, key, replaced.hash), 0);
+        note(key, *left);
     }
     Ok(Some(seal.sums.minus(&found)))
 }

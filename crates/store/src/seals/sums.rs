@@ -1,11 +1,10 @@
 //! What one stretch's seal holds: sums of hashes, and its keys' suffixes.
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{CellView, Timestamp, Uuid};
-use tessera_protocol::disk::row_hash;
+use tessera_model::{CellView, Expiry, Timestamp, Uuid};
 
 use super::suffixes::Suffixes;
-use crate::cell::{self, Family, RowView};
+use crate::cell::{self, Family};
 
 /// Periods double in length when there are more. So whatever the retention, the oldest, which has begun to expire and no longer
 /// counts, has at most about a sixteenth of the outcomes.
@@ -14,18 +13,47 @@ const PERIODS_MAX: usize = 32;
 /// What a stored row adds to its seal. One that cannot be decoded fails its checksum wherever it is read.
 #[inline]
 pub fn hash_of(family: Family, key: &[u8], stored: Option<&[u8]>) -> u64 {
-    let Some(Ok(RowView { value, version })) = stored.map(|stored| family.view_row(stored)) else { return 0 };
+    let Some(Ok(row)) = stored.map(|stored| family.view_row(stored)) else { return 0 };
     let cell = match key.last_chunk().filter(|_| family == Family::Outcomes) {
         Some(uuid) => CellView::Outcome(&[], Uuid(*uuid)),
         None => CellView::Value(key),
     };
-    row_hash(cell, version, value)
+    row.hash(cell)
 }
 
-/// Values never expire, and so all lie in the last period.
+/// What decides a row's period. Values without a lifetime all lie in the last.
 #[inline]
-pub fn time_of(family: Family, key: &[u8]) -> Timestamp {
-    cell::outcome_time(key).filter(|_| family == Family::Outcomes).unwrap_or(Timestamp(u64::MAX))
+pub fn time_of(family: Family, key: &[u8], expiry: Expiry) -> Timestamp {
+    match family {
+        Family::Outcomes => cell::outcome_time(key).unwrap_or(Timestamp::MAX),
+        Family::Short | Family::Long => expiry.time(),
+    }
+}
+
+/// A row's hash, and what decides its period.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Term {
+    pub time: Timestamp,
+    pub hash: u64,
+}
+
+impl Term {
+    #[inline]
+    pub fn of(family: Family, key: &[u8], stored: Option<&[u8]>) -> Self {
+        let expiry = stored.map(cell::expiry_of).unwrap_or_default();
+        Self { time: time_of(family, key, expiry), hash: hash_of(family, key, stored) }
+    }
+
+    /// Of the row that a write has met. That has no lifetime, since such writes count as blind.
+    #[inline]
+    pub fn met(family: Family, key: &[u8], hash: u64) -> Self {
+        Self { time: time_of(family, key, Expiry::NEVER), hash }
+    }
+
+    #[inline]
+    pub fn negated(self) -> Self {
+        Self { hash: self.hash.wrapping_neg(), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,6 +78,13 @@ impl Sums {
     /// No rows, in periods as long as these.
     pub fn emptied(&self) -> Self {
         Self { shift: self.shift, periods: vec![] }
+    }
+
+    #[inline]
+    pub fn take_in(&mut self, Term { time, hash }: Term, bytes: i64) {
+        if hash != 0 || bytes != 0 {
+            self.add(time, hash, bytes);
+        }
     }
 
     #[inline]
@@ -118,12 +153,20 @@ impl Period {
 pub struct Seal {
     pub sums: Sums,
     pub suffixes: Suffixes,
+    /// It has had a value with a lifetime, which may still be in the tables.
+    pub has_lifetimes: bool,
 }
 
 impl Seal {
     pub fn merge(&mut self, other: &Self) {
         self.sums.merge(&other.sums);
         self.suffixes.merge(&other.suffixes);
+        self.has_lifetimes |= other.has_lifetimes;
+    }
+
+    #[inline]
+    pub fn note(&mut self, family: Family, row: Term) {
+        self.has_lifetimes |= family != Family::Outcomes && row.time != Timestamp::MAX;
     }
 }
 

@@ -7,7 +7,7 @@ use super::Seals;
 use super::file::Stored;
 use super::stretches::Stretches;
 use super::suffixes::Suffixes;
-use super::sums::{hash_of, time_of};
+use super::sums::Term;
 use crate::cell::Family;
 use crate::rows::{Record, Replaced};
 use crate::tables::Tables;
@@ -29,7 +29,11 @@ impl Seals {
             return Ok(None);
         }
         let (counted_from, mut state) = (self.counted_from(), self.state.lock());
-        state.families[Family::Outcomes as usize].seals_mut().for_each(|seal| seal.sums.expire(counted_from));
+        state
+            .families
+            .iter_mut()
+            .flat_map(Stretches::seals_mut)
+            .for_each(|seal| seal.sums.expire(counted_from));
         let stored = Stored { position, reach, counted_from, families: state.families.clone() };
         Ok(Some(Draft { stored }))
     }
@@ -90,7 +94,10 @@ impl Tally<'_> {
             // The size of a row that was met is unknown, and is taken to be the same.
             bytes = if replaced.hash == 0 { (key.len() + stored.len()) as i64 } else { 0 };
         }
-        seal.sums.add(time_of(family, key), hash_of(family, key, stored).wrapping_sub(replaced.hash), bytes);
+        let (new, old) = (Term::of(family, key, stored), Term::met(family, key, replaced.hash));
+        seal.note(family, new);
+        seal.sums.take_in(new, bytes);
+        seal.sums.take_in(old.negated(), 0);
         if replaced.is_blind && self.before.may_hold(suffix) {
             self.wanted.push((key.to_vec(), self.index));
             if self.wanted.len() >= SEARCHES_AT_ONCE {
@@ -113,8 +120,8 @@ impl Tally<'_> {
             match (found.as_ref().map(|found| found.as_deref()), seal.as_mut()) {
                 (Ok(None), _) | (_, None) => {}
                 (Ok(Some(stored)), Some(seal)) if row_checksum::holds(key, stored) => {
-                    let (hash, bytes) = (hash_of(family, key, Some(stored)), key.len() + stored.len());
-                    seal.sums.add(time_of(family, key), hash.wrapping_neg(), -(bytes as i64));
+                    let (old, bytes) = (Term::of(family, key, Some(stored)), key.len() + stored.len());
+                    seal.sums.take_in(old.negated(), -(bytes as i64));
                 }
                 _ => *seal = None,
             }

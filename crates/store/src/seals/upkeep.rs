@@ -11,7 +11,7 @@ use tessera_model::{Position, Span};
 use super::pass::Pass;
 use super::stretches::{Stretch, Stretches, span_of};
 use super::suffixes::Suffixes;
-use super::sums::{Seal, Sums, time_of};
+use super::sums::{Seal, Sums};
 use crate::cell::{Bounds, Family};
 use crate::damage::Losses;
 use crate::rows::Rows;
@@ -218,7 +218,7 @@ impl Round<'_> {
         let (mut edge, mut last) = (self.edge_after(&pass.keys.start), pass.keys.start.clone());
         let (mut piece_bytes, mut all_bytes) = (0, 0);
         // The pass counts as a flush, since a drain may be waiting for it.
-        pass.read(Work::Flush, |key, hash, bytes| {
+        pass.read(Work::Flush, |key, row, bytes| {
             while let Some(passed) = edge.filter(|edge| *edge <= key) {
                 pieces.push((passed.to_vec(), Seal::default()));
                 (edge, piece_bytes) = (self.edge_after(passed), 0);
@@ -233,9 +233,10 @@ impl Round<'_> {
                 pieces.push((start, Seal::default()));
                 piece_bytes = 0;
             }
-            let (seal, time) = (&mut pieces.last_mut().expect("there is a first").1, time_of(family, key));
-            if time >= counted_from {
-                seal.sums.add(time, hash, bytes as i64);
+            let seal = &mut pieces.last_mut().expect("there is a first").1;
+            seal.note(family, row);
+            if row.time >= counted_from {
+                seal.sums.take_in(row, bytes as i64);
                 seal.suffixes.add(Suffixes::of(family, key));
             }
             (piece_bytes, all_bytes) = (piece_bytes + bytes as u64, all_bytes + bytes as u64);

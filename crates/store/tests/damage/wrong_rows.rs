@@ -289,7 +289,13 @@ fn a_key_that_has_changed_within_its_block_hides_no_other_rows_from_a_scan() {
     let mut disk = Disk::new();
     let table = disk.tables()[0].clone();
     change_block(&mut disk, &table, |block| block[4] ^= 1);
-    let scan = ScanRead { span: span(0..ROWS), reverse: false, rows_max: 100, unstored: vec![] };
+    let scan = ScanRead {
+        span: span(0..ROWS),
+        reverse: false,
+        rows_max: 100,
+        unstored: vec![],
+        age: Default::default(),
+    };
     let budget = ScanBudget { rows: 100, bytes: 1 << 20 };
     let Ok(Completion::Scanned(_, pages)) = disk.store().begin_scans(ReadId(0), vec![scan], budget).run()
     else {

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use fastrand::Rng;
+use tessera_protocol::disk::Write;
 use tessera_store::Error;
 
 use super::*;
@@ -40,6 +41,7 @@ struct Run {
     copies: u64,
     /// Then the ledger rows end in ids like those of requests.
     has_ids: bool,
+    has_lifetimes: bool,
 }
 
 impl Run {
@@ -60,6 +62,7 @@ impl Run {
             clock: RETENTION,
             copies: 0,
             has_ids: false,
+            has_lifetimes: false,
         }
     }
 
@@ -101,8 +104,8 @@ impl Run {
 
     /// Returns them with the rows that they have met.
     fn draw_writes(&mut self, within: &Span) -> (Writes, Vec<Met>) {
-        let (version, mut cells, mut met) =
-            (Version { at: Timestamp(self.clock), ..Version::default() }, vec![], vec![]);
+        let (version, mut all, mut met) =
+            (Version { at: Timestamp(self.clock), ..Version::default() }, Writes::default(), vec![]);
         for _ in 0..self.random.usize(..40) {
             self.clock += 1;
             let cell = self.draw_cell();
@@ -110,8 +113,16 @@ impl Run {
                 .then(|| Value::new(vec![self.random.u8(..); self.random.usize(..300)]));
             if within.contains(cell.key()) {
                 let version = if matches!(cell, Cell::Value(_)) { version } else { Version::default() };
-                let old = match value.clone() {
-                    Some(value) => self.rows.insert(cell.clone(), Row { value, version }),
+                let is_timed = self.has_lifetimes && matches!(cell, Cell::Value(_)) && self.random.bool();
+                let expiry = Expiry::from_unix_ms(if is_timed {
+                    self.clock + self.random.u64(..2 * RETENTION)
+                } else {
+                    0
+                });
+                let row = value.map(|value| Row { value, version, expiry });
+                all.append(&Write::of(cell.view(), row.as_ref()).into());
+                let old = match row {
+                    Some(row) => self.rows.insert(cell.clone(), row),
                     None => self.rows.remove(&cell),
                 };
                 met.push(if self.random.u8(..4) == 0 {
@@ -119,18 +130,15 @@ impl Run {
                 } else {
                     Met::of(cell.view(), old.as_ref())
                 });
-                cells.push((cell, value));
             }
         }
-        (Writes::of(version, cells), met)
+        (all, met)
     }
 
     /// A copy of the model's rows, with more of them in its tail.
     fn stage(&mut self, span: &Span) -> Edit {
         let rows = self.rows.iter().filter(|(cell, _)| span.contains(cell.key()));
-        let mut tail: Vec<_> = rows
-            .map(|(cell, row)| Writes::of(row.version, [(cell.clone(), Some(row.value.clone()))]))
-            .collect();
+        let mut tail: Vec<_> = rows.map(|(cell, row)| Write::of(cell.view(), Some(row)).into()).collect();
         tail.push(self.draw_writes(span).0);
         self.copies += 1;
         let copy = CopyId(self.copies);
@@ -154,11 +162,7 @@ impl Run {
             }
             6 => {
                 let cell = balance(self.random.u32(..ACCOUNTS));
-                let row = self.rows.get(&cell).cloned();
-                Edit::WriteBack(Writes::of(
-                    row.as_ref().map(|it| it.version).unwrap_or_default(),
-                    [(cell, row.map(|it| it.value))],
-                ))
+                Edit::WriteBack(Write::of(cell.view(), self.rows.get(&cell)).into())
             }
             7..10 => Edit::Write(self.draw_writes(&Span::data()).0),
             _ => {
@@ -356,6 +360,18 @@ fn nor_does_one_in_which_tiers_begin_and_are_merged_all_the_time() {
     }
 }
 
+/// Half of the values have them, and are overwritten before and after they have gone.
+#[test]
+fn nor_does_one_with_lifetimes() {
+    for seed in seeds("0..4") {
+        let run = Run::new(seed, |options, random| {
+            (options.write_buffer_bytes, options.table_bytes) =
+                (random.usize(500..20_000), random.u64(1_000..20_000));
+        });
+        play(Run { has_ids: seed % 2 == 0, has_lifetimes: true, ..run }, 0);
+    }
+}
+
 fn play(mut run: Run, tiers_begin_at: usize) {
     for step in 0..STEPS {
         if step == tiers_begin_at {
@@ -376,7 +392,12 @@ fn play(mut run: Run, tiers_begin_at: usize) {
     assert_all_hold(run.store());
     let horizon = run.uuid(run.clock - RETENTION).time();
     run.rows.retain(|cell, _| !matches!(cell, Cell::Outcome(id) if id.uuid.time() < horizon));
-    assert!(run.read_all(run.store()).unwrap().into_iter().eq(run.rows.values().cloned().map(Some)));
+    for (found, row) in run.read_all(run.store()).unwrap().into_iter().zip(run.rows.values()) {
+        assert!(
+            found.as_ref().map_or(row.expiry.time() < horizon, |found| found == row),
+            "{found:?} is not {row:?}"
+        );
+    }
 
     // The seals are still of use.
     let cell = balance(0);

@@ -5,7 +5,7 @@
 
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
-use tessera_model::{RequestId, Timestamp, Version};
+use tessera_model::{Expiry, RequestId, Timestamp, Version};
 use uuid::Uuid;
 
 #[derive(Serialize)]
@@ -81,9 +81,12 @@ pub struct Sums {
 
 impl Sums {
     /// docs/backup.md defines the hash, and mirror.py computes it too.
-    pub fn add_row(&mut self, key: &[u8], value: &[u8], version: Version) {
+    pub fn add_row(&mut self, key: &[u8], value: &[u8], version: Version, expiry: Expiry) {
         self.rows += 1;
         self.hash = self.hash.wrapping_add(hash_of(key, &version.to_bytes(), value));
+        if expiry.is_set() {
+            self.hash = self.hash.wrapping_add(hash_of(key, &expiry.unix_ms().to_be_bytes(), &[]));
+        }
     }
 
     pub fn add_outcome(&mut self, id: &RequestId, record: &[u8]) {

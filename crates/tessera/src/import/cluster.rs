@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::{decode_map, pb};
 use tessera_archive::Import;
 use tessera_client::{Client, Entry, Options, Pages, Range, Scan};
-use tessera_model::{ClusterId, Version};
+use tessera_model::{ClusterId, Expiry, Version};
 use tessera_node::ArchivedSettings;
 use tokio::runtime::Handle;
 
@@ -48,11 +48,26 @@ pub fn read(
     let requests =
         || source.as_ref().map(|it| Handle::current().block_on(Requests::of(it))).unwrap_or_default();
     let (before, mut reads) = (requests(), 0);
-    let first = scan(&client, &routing.ranges, &hasher, &mut reads, |Entry { key, value, version }| {
-        let version =
-            version[..].try_into().ok().map(Version::from_bytes).context("a row's version is malformed")?;
-        Ok(import.push(counts.add_input(), key, value, version)?)
-    })?;
+    let first = scan(
+        &client,
+        &routing.ranges,
+        &hasher,
+        &mut reads,
+        |Entry { key, value, version, expires_unix_ms }| {
+            let version = version[..]
+                .try_into()
+                .ok()
+                .map(Version::from_bytes)
+                .context("a row's version is malformed")?;
+            Ok(import.push(
+                counts.add_input(),
+                key,
+                value,
+                version,
+                Expiry::from_unix_ms(*expires_unix_ms),
+            )?)
+        },
+    )?;
     let listed = match &source {
         Some(source) => Handle::current().block_on(outcomes::read(&source.map, import, counts))?,
         None => false,
@@ -146,8 +161,11 @@ fn scan(
     {
         *reads += 1;
         for entry in &page {
-            sums[index] =
-                sums[index].wrapping_add(hasher.hash_one((&entry.key, &entry.value, &entry.version)));
+            // A row with a lifetime may go between the passes.
+            if entry.expires_unix_ms == 0 {
+                sums[index] =
+                    sums[index].wrapping_add(hasher.hash_one((&entry.key, &entry.value, &entry.version)));
+            }
             take(entry)?;
         }
     }

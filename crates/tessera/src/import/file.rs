@@ -43,12 +43,12 @@ pub fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
         let line = Line::parse(&text, latest).map_err(wrong)?;
         exports.add(&line);
         match line {
-            Line::Row { key, value, version } => {
+            Line::Row { key, value, version, expiry } => {
                 if shown < ROWS_SHOWN && (exports.times.is_empty() || version.is_none()) {
                     show(number, &key, &value);
                     shown += 1;
                 }
-                import.push(number, &key, &value, version.unwrap_or(Import::FIRST_VERSION))?;
+                import.push(number, &key, &value, version.unwrap_or(Import::FIRST_VERSION), expiry)?;
             }
             Line::Outcome(id, record) => import.push_outcome(&id, &record)?,
             Line::Blank | Line::Header(_) | Line::Trailer(_) => {}
@@ -91,9 +91,9 @@ impl Exports {
         match line {
             Line::Blank => {}
             Line::Header(header) => self.times.push(header.at.0),
-            Line::Row { key, value, version } => {
+            Line::Row { key, value, version, expiry } => {
                 self.has_rows = true;
-                version.inspect(|&version| self.found.add_row(key, value, version));
+                version.inspect(|&version| self.found.add_row(key, value, version, *expiry));
             }
             Line::Outcome(id, record) => self.found.add_outcome(id, record),
             Line::Trailer(trailer) => {

@@ -7,7 +7,7 @@ use data_encoding::BASE64_MIME;
 use hex::FromHex;
 use serde::Deserialize;
 use tessera_api::checked_key;
-use tessera_model::{Key, RequestId, Timestamp, Uuid, VALUE_BYTES_MAX, Version};
+use tessera_model::{Expiry, Key, RequestId, Timestamp, Uuid, VALUE_BYTES_MAX, Version};
 use tessera_protocol::disk::is_outcome_row;
 
 use crate::export::frame::{Header, Outcome, Trailer};
@@ -18,7 +18,7 @@ pub const BYTES_MAX: usize = 7 * VALUE_BYTES_MAX;
 pub enum Line {
     Blank,
     Header(Header),
-    Row { key: Key, value: Vec<u8>, version: Option<Version> },
+    Row { key: Key, value: Vec<u8>, version: Option<Version>, expiry: Expiry },
     Outcome(RequestId, Vec<u8>),
     Trailer(Trailer),
 }
@@ -35,6 +35,7 @@ struct Fields<'a> {
     value: Option<Text<'a>>,
     value_text: Option<Text<'a>>,
     version: Option<Text<'a>>,
+    expires_unix_ms: Option<u64>,
     export: Option<Header>,
     outcome: Option<Box<Outcome>>,
     export_end: Option<Box<Trailer>>,
@@ -55,23 +56,33 @@ impl Line {
                 "each line must be one JSON object; `jq -c '.[]'` makes those of an array".into(),
             ));
         }
-        let Fields { key, key_text, value, value_text, version, export, outcome, export_end } =
-            serde_json::from_slice(text).map_err(|error| {
-                let hint =
-                    ", as when an export was cut short, or `jq` without -c has spread a row over lines";
-                blame(
-                    text,
-                    error.to_string().replace(" at line 1 ", " at ") + if error.is_eof() { hint } else { "" },
-                )
-            })?;
-        let is_row = [&key, &key_text, &value, &value_text, &version].iter().any(|field| field.is_some());
+        let Fields {
+            key,
+            key_text,
+            value,
+            value_text,
+            version,
+            expires_unix_ms,
+            export,
+            outcome,
+            export_end,
+        } = serde_json::from_slice(text).map_err(|error| {
+            let hint = ", as when an export was cut short, or `jq` without -c has spread a row over lines";
+            blame(
+                text,
+                error.to_string().replace(" at line 1 ", " at ") + if error.is_eof() { hint } else { "" },
+            )
+        })?;
+        let is_row = [&key, &key_text, &value, &value_text, &version].iter().any(|field| field.is_some())
+            || expires_unix_ms.is_some();
         match (export, outcome, export_end, is_row) {
             (None, None, None, _) => {
                 let key = checked_key("the key", &bytes("key", key, key_text)?)?;
                 let (value, limit) = (bytes("value", value, value_text)?, VALUE_BYTES_MAX);
                 ensure!(value.len() <= limit, "the value has {} bytes; the limit is {limit}", value.len());
                 let version = version.map(|Text(digits)| version_of(&digits, latest)).transpose()?;
-                Ok(Self::Row { key, value, version })
+                let expiry = expires_unix_ms.map_or(Ok(Expiry::NEVER), expiry_of)?;
+                Ok(Self::Row { key, value, version, expiry })
             }
             (Some(header), None, None, false) => {
                 ensure!(header.at.0 <= latest, "the export's time lies in the future, by over a century");
@@ -118,6 +129,16 @@ fn bytes(name: &str, base64: Option<Text>, text: Option<Text>) -> Result<Vec<u8>
         (None, None) => bail!("missing field `{name}`, or `{name}_text` for plain text"),
         (Some(_), Some(_)) => bail!("it has both `{name}` and `{name}_text`"),
     }
+}
+
+/// Seconds that were taken for milliseconds would delete the row at once.
+fn expiry_of(unix_ms: u64) -> Result<Expiry> {
+    const YEAR_2001_UNIX_MS: u64 = 1_000_000_000_000;
+    ensure!(
+        unix_ms == 0 || (YEAR_2001_UNIX_MS..=Expiry::UNIX_MS_MAX).contains(&unix_ms),
+        "`expires_unix_ms` is not between the years 2001 and 2262; give it in milliseconds, or leave it out"
+    );
+    Ok(Expiry::from_unix_ms(unix_ms))
 }
 
 fn version_of(digits: &str, latest: Timestamp) -> Result<Version> {

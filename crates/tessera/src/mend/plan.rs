@@ -72,6 +72,7 @@ impl<'a> Plan<'a> {
         let theirs = self.read(fellow).await?;
         let absent = |key: &Bytes| pb::StoredRow {
             key: key.clone(),
+            expires_unix_ms: 0,
             value: None,
             version: Version::default().to_bytes().to_vec().into(),
         };

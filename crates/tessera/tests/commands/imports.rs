@@ -249,7 +249,9 @@ fn a_paid_id_stays_expired_though_the_clock_of_the_import_was_slow() {
     let at = Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64)
         + std::time::Duration::from_secs(50);
     let mut import = tessera_archive::Import::new(tessera_archive::Options::new(|_| true));
-    import.push(1, b"alice", b"70", tessera_model::Version { at, ..Default::default() }).unwrap();
+    import
+        .push(1, b"alice", b"70", tessera_model::Version { at, ..Default::default() }, Default::default())
+        .unwrap();
     import.finish(&url, at - std::time::Duration::from_secs(600), || ()).unwrap();
 
     for flag in ["", " --force"] {
@@ -265,7 +267,13 @@ fn the_same_rows_with_other_revocations_do_not_land_on_an_earlier_import() {
     let place = Place::new();
     let import = |epoch, settings: &str| {
         let mut import = tessera_archive::Import::new(tessera_archive::Options::new(|_| true));
-        import.push(1, b"alice", b"70", tessera_model::Version { at: Timestamp(5), ..Default::default() })?;
+        import.push(
+            1,
+            b"alice",
+            b"70",
+            tessera_model::Version { at: Timestamp(5), ..Default::default() },
+            Default::default(),
+        )?;
         import.set_settings(epoch, settings.into());
         import.finish(&format!("file://{}/archive", place.0.path().display()), Timestamp(9), || ())
     };

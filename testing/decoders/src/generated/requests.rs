@@ -3,7 +3,9 @@
 use prost::Message;
 use tessera_api::limits::{KEY_BYTES_MAX, REQUEST_BYTES_MAX, SCAN_ENTRIES_MAX, STEPS_MAX, VALUE_BYTES_MAX};
 use tessera_api::{Invalid, checked_key, pb};
-use tessera_model::{Guard, Key, Operation, Request, RequestId, Scan, Span, Test, Transaction, Uuid, Value};
+use tessera_model::{
+    Guard, Key, Lifetime, Operation, Request, RequestId, Scan, Span, Test, Transaction, Uuid, Value,
+};
 
 pub fn transaction(request: &pb::TransactRequest) -> Result<Request, Invalid> {
     count_steps(request.guards.len() + request.operations.len())?;
@@ -62,6 +64,11 @@ fn operation(operation: &pb::Operation) -> Result<Operation, Invalid> {
         Some(Kind::Put(put)) => {
             Operation::Put(checked_key("put.key", &put.key)?, value("put.value", &put.value)?)
         }
+        Some(Kind::TimedPut(put)) => Operation::TimedPut(
+            checked_key("timed_put.key", &put.key)?,
+            value("timed_put.value", &put.value)?,
+            lifetime(put.lifetime)?,
+        ),
         Some(Kind::Delete(delete)) => Operation::Delete(checked_key("delete.key", &delete.key)?),
         Some(Kind::Add(add)) if add.quiet => {
             Operation::QuietAdd(checked_key("add.key", &add.key)?, add.delta)
@@ -73,6 +80,21 @@ fn operation(operation: &pb::Operation) -> Result<Operation, Invalid> {
         ),
         None => return Err(Invalid::new("kind", "is missing; set one")),
     })
+}
+
+fn lifetime(sent: Option<pb::timed_put::Lifetime>) -> Result<Lifetime, Invalid> {
+    use pb::timed_put::Lifetime::{ExpiresUnixMs, KeepForMs};
+    match sent.unwrap_or(KeepForMs(0)) {
+        KeepForMs(ms @ 1..=3_162_240_000_000) => Ok(Lifetime::For(ms)),
+        KeepForMs(ms) => {
+            Err(Invalid::new("timed_put.keep_for_ms", format!("is {ms}; keep a row for 1 ms to 100 years")))
+        }
+        ExpiresUnixMs(unix_ms @ 1..=9_223_372_036_854) => Ok(Lifetime::Until(unix_ms)),
+        ExpiresUnixMs(unix_ms) => {
+            let problem = format!("is {unix_ms}; give milliseconds after 1970, up to the year 2262");
+            Err(Invalid::new("timed_put.expires_unix_ms", problem))
+        }
+    }
 }
 
 fn scan(scan: &pb::Scan) -> Result<Scan, Invalid> {

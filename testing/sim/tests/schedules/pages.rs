@@ -183,7 +183,7 @@ fn rows_that_were_trimmed_for_a_wrong_page_are_not_left_out_of_an_answer() {
     let mut cluster = with_ranges(2, tight());
     put(&mut cluster, &row(1, 0), 2 * ROW_BYTES);
     cluster.run_for(ms(2000));
-    let invented = Row { value: Value::new("y".repeat(2 * ROW_BYTES)), version: Version::default() };
+    let invented = Row::new(Value::new("y".repeat(2 * ROW_BYTES)), Version::default());
     cluster.plant_rows(1, vec![(Cell::Value(Key::new(row(0, 0))), invented)]);
     [2, 3].into_iter().for_each(|machine| cluster.slow_scans(machine, ms(20)));
     let call = submit_writer(&mut cluster, 1, 0, &[scan(0..2, 1, false)]);

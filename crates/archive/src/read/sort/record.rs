@@ -1,12 +1,12 @@
 //! A write in a form that sorts as bytes. It is never stored in the archive.
 //!
 //! ```text
-//! record   length | key, or where the outcome is listed | length | version | 1 and the value, or 0 for a delete
+//! record   length | key, or where the outcome is listed | length | version | 0 for a delete, or 1 and the value, or 2 and the expiry and value
 //! ```
 
 use tessera_model::codec::{Reader, put_number, put_string};
 use tessera_model::{
-    Cell, CellView, Key, LISTING_PREFIX, RequestId, Uuid, Value, Version, escape_home, unescape_home,
+    Cell, CellView, Expiry, Key, LISTING_PREFIX, RequestId, Uuid, Value, Version, escape_home, unescape_home,
 };
 
 use crate::Write;
@@ -37,11 +37,11 @@ impl<'a> Record<'a> {
             }
             None => Cell::Value(Key::new(self.key)),
         };
-        Write {
-            version: Version::from_bytes(*version),
-            cell,
-            value: value.strip_prefix(&[1]).map(Value::new),
-        }
+        let (expiry, value) = match value.strip_prefix(&[2]).and_then(<[u8]>::split_first_chunk) {
+            Some((unix_ms, value)) => (Expiry::from_unix_ms(u64::from_be_bytes(*unix_ms)), Some(value)),
+            None => (Expiry::NEVER, value.strip_prefix(&[1])),
+        };
+        Write { version: Version::from_bytes(*version), cell, value: value.map(Value::new), expiry }
     }
 }
 
@@ -77,7 +77,7 @@ impl Records {
         self.index.clear();
     }
 
-    pub fn push(&mut self, WriteView { version, cell, value }: WriteView) {
+    pub fn push(&mut self, WriteView { version, cell, value, expiry }: WriteView) {
         self.index.push((0, self.bytes.len()));
         match cell {
             CellView::Value(key) => put_string(&mut self.bytes, key),
@@ -89,9 +89,15 @@ impl Records {
                 put_string(&mut self.bytes, &self.listed);
             }
         }
-        put_number(&mut self.bytes, (Version::BYTES + 1 + value.map_or(0, <[u8]>::len)) as u64);
+        let unix_ms = expiry.unix_ms().to_be_bytes();
+        let expiry = if expiry.is_set() { &unix_ms[..] } else { &[] };
+        put_number(
+            &mut self.bytes,
+            (Version::BYTES + 1 + expiry.len() + value.map_or(0, <[u8]>::len)) as u64,
+        );
         self.bytes.extend(version.to_bytes());
-        self.bytes.push(value.is_some().into());
+        self.bytes.push(if expiry.is_empty() { value.is_some().into() } else { 2 });
+        self.bytes.extend_from_slice(expiry);
         self.bytes.extend_from_slice(value.unwrap_or_default());
     }
 

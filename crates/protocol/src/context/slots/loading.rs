@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use tessera_model::warm::warm;
-use tessera_model::{Cell, Position, READ_BYTES_MAX, RangeId, Row, VALUE_BYTES_MAX, Version};
+use tessera_model::{Age, Cell, Expiry, Position, READ_BYTES_MAX, RangeId, Row, VALUE_BYTES_MAX, Version};
 
 use super::{Footprint, Slot, SlotId, Table, Touch};
 use crate::Limits;
@@ -22,12 +22,14 @@ const FEW_CELLS: usize = 1 + READ_BYTES_MAX / VALUE_BYTES_MAX;
 pub(super) enum Content {
     Unknown,
     /// The store has a value of so many bytes.
-    Dropped(usize),
+    Dropped(usize, Expiry),
     /// With whether anything is held up by it, and its size if it was dropped before.
     Loading {
         read: ReadId,
         awaited: bool,
         again: Option<u32>,
+        /// If so, that of the row.
+        expiry: Expiry,
     },
     Known(Option<Row>),
     /// As the store has it, and large enough to count.
@@ -81,7 +83,11 @@ impl Loaded {
 
     /// For a row that is large enough to count, and that the store has.
     fn keep_or_drop(&self, row: Row) -> Content {
-        if self.bytes <= self.bytes_max { Content::Counted(row) } else { Content::Dropped(row.value.len()) }
+        if self.bytes <= self.bytes_max {
+            Content::Counted(row)
+        } else {
+            Content::Dropped(row.value.len(), row.expiry)
+        }
     }
 
     /// The sum that the content counts towards, and with how much.
@@ -100,9 +106,23 @@ impl Content {
     fn bytes(&self) -> usize {
         match self {
             Self::Known(Some(row)) | Self::Counted(row) => row.value.len(),
-            Self::Dropped(bytes) => *bytes,
+            Self::Dropped(bytes, _) => *bytes,
             Self::Loading { again, .. } => again.unwrap_or(0) as usize,
             Self::Unknown | Self::Known(None) => 0,
+        }
+    }
+
+    fn bytes_at(&self, age: Age) -> usize {
+        if self.expiry().has_passed(age) { 0 } else { self.bytes() }
+    }
+
+    /// As far as that is known.
+    #[inline(always)]
+    pub(super) fn expiry(&self) -> Expiry {
+        match self {
+            Self::Known(Some(Row { expiry, .. })) | Self::Counted(Row { expiry, .. }) => *expiry,
+            Self::Dropped(_, expiry) | Self::Loading { expiry, .. } => *expiry,
+            Self::Unknown | Self::Known(None) => Expiry::NEVER,
         }
     }
 }
@@ -135,7 +155,7 @@ impl Table {
     fn begin_load(&mut self, id: SlotId, need: Need, awaited: bool) -> Option<(ReadId, Cell)> {
         let again = match &mut self[id].content {
             Content::Unknown => None,
-            Content::Dropped(bytes) if need == Need::Again => Some(*bytes as u32),
+            Content::Dropped(bytes, _) if need == Need::Again => Some(*bytes as u32),
             Content::Loading { awaited: already, .. } => {
                 *already |= awaited;
                 return None;
@@ -144,7 +164,7 @@ impl Table {
         };
         self.loads_begun = self.loads_begun.wrapping_add(1);
         let read = ReadId(u64::from(self.loads_begun) << 32 | u64::from(id.0));
-        self.set_content(id, Content::Loading { read, awaited, again });
+        self.set_content(id, Content::Loading { read, awaited, again, expiry: self[id].content.expiry() });
         Some((read, self[id].cell.clone()))
     }
 
@@ -166,10 +186,10 @@ impl Table {
         riders: usize,
         need: Need,
     ) -> bool {
-        let touches = &footprint.touches[..];
+        let (touches, age) = (&footprint.touches[..], footprint.age);
         let is_missing = |(cell, touch): (usize, &Touch)| {
             self.warm_ahead(touches, cell);
-            touch.reads && self[touch.slot].row().is_none()
+            touch.reads && self[touch.slot].row_at(age).is_none()
         };
         if !touches.iter().enumerate().any(is_missing) {
             return true;
@@ -179,7 +199,7 @@ impl Table {
         for &Touch { slot: id, is_tally, .. } in footprint.touches.iter().filter(|touch| touch.reads) {
             if matches!(self[id].cell, Cell::Outcome(_)) {
                 known &= self.load(reads, id, need);
-            } else if bytes <= READ_BYTES_MAX {
+            } else if bytes <= READ_BYTES_MAX && !self[id].content.expiry().has_passed(age) {
                 if is_few {
                     self.load(reads, id, need);
                 } else {
@@ -207,7 +227,7 @@ impl Table {
 
     /// Of the values that the share reads, as far as their sizes are known.
     pub fn read_bytes(&self, footprint: &Footprint) -> usize {
-        footprint.read_slots().map(|id| self[id].content.bytes()).sum()
+        footprint.read_slots().map(|id| self[id].content.bytes_at(footprint.age)).sum()
     }
 
     pub fn has_room_to_reload(&self) -> bool {
@@ -215,7 +235,9 @@ impl Table {
     }
 
     pub fn lacks_dropped(&self, footprint: &Footprint) -> bool {
-        footprint.read_slots().any(|id| matches!(self[id].content, Content::Dropped(_)))
+        footprint.read_slots().any(
+            |id| matches!(self[id].content, Content::Dropped(_, expiry) if !expiry.has_passed(footprint.age)),
+        )
     }
 
     /// The share has been evaluated, and may yet wait long for its other ranges.
@@ -223,7 +245,7 @@ impl Table {
         if self.loaded.bytes > self.loaded.bytes_max {
             for id in footprint.read_slots() {
                 if let Content::Counted(row) = &self[id].content {
-                    self.set_content(id, Content::Dropped(row.value.len()));
+                    self.set_content(id, Content::Dropped(row.value.len(), row.expiry));
                 }
             }
         }
@@ -252,14 +274,15 @@ impl Table {
     #[inline(always)]
     pub fn on_loaded(&mut self, read: ReadId, loaded: Option<Option<Row>>) -> Option<(RangeId, &mut Slot)> {
         let id = slot_of(read);
-        let Content::Loading { read: ours, awaited, again } = self.slots.get(id.index())?.content else {
+        let Content::Loading { read: ours, awaited, again, expiry } = self.slots.get(id.index())?.content
+        else {
             return None;
         };
         if ours != read {
             return None;
         }
         let content = match loaded {
-            None => again.map_or(Content::Unknown, |bytes| Content::Dropped(bytes as usize)),
+            None => again.map_or(Content::Unknown, |bytes| Content::Dropped(bytes as usize, expiry)),
             Some(Some(row)) if self.loaded.counts(&row) => {
                 if again.is_some() {
                     Content::Counted(row)

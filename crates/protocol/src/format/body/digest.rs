@@ -33,6 +33,7 @@ impl Digest {
                 Exists(exists) => (key, &[], exists.into()),
                 AtLeast(number) | AtMost(number) | Add(number) | QuietAdd(number) => (key, &[], number),
                 Equals(bytes) | Version(bytes) | Put(bytes) | Append(bytes) => (key, bytes, 0),
+                TimedPut(bytes, lifetime) => (key, bytes, lifetime.to_number().cast_signed()),
                 Scan { start, end, limit, reverse } => {
                     (start, end, i64::from(limit) << 1 | i64::from(reverse))
                 }

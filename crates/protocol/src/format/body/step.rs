@@ -1,7 +1,7 @@
 //! One guard or operation of a body.
 
-use tessera_model::Action;
 use tessera_model::codec::{Reader, put_number, put_signed, put_string};
+use tessera_model::{Action, Lifetime};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Step<'a> {
@@ -30,6 +30,7 @@ pub(super) fn kind(action: Action) -> u8 {
         Action::Add(_) => 20,
         Action::Append(_) => 21,
         Action::QuietAdd(_) => 22,
+        Action::TimedPut(..) => 23,
     }
 }
 
@@ -67,6 +68,10 @@ impl<'a> Step<'a> {
             AtLeast(number) | AtMost(number) | Add(number) | QuietAdd(number) => put_signed(buffer, number),
             Equals(bytes) | Version(bytes) | Premise(bytes) | Put(bytes) | Append(bytes) => {
                 put_string(buffer, bytes)
+            }
+            TimedPut(bytes, lifetime) => {
+                put_string(buffer, bytes);
+                put_number(buffer, lifetime.to_number());
             }
             Scan { start, end, limit, reverse } => {
                 put_string(buffer, start);
@@ -106,6 +111,7 @@ impl<'a> Step<'a> {
             20 => Action::Add(from.signed()?),
             21 => Action::Append(from.string()?),
             22 => Action::QuietAdd(from.signed()?),
+            23 => Action::TimedPut(from.string()?, Lifetime::from_number(from.number()?)),
             _ => return None,
         };
         Some(Self { index, cell, action })

@@ -174,6 +174,7 @@ mod tests {
                 route: Route::new([1, 2].map(GenerationId).into_iter(), 2),
                 local: false,
                 read_only: false,
+                ageing: Default::default(),
                 body: Body::bundle(&[&body(&[], &[DEBIT]); 2], &Span::data()),
             };
             share.tallies(&map, 3)[0].unwrap().needs_row

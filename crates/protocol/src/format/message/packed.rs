@@ -18,7 +18,7 @@ use tessera_model::{AttemptId, GenerationId, Timestamp};
 
 use super::{Ballot, Decision, Message, Notice, Possible, Share, ShareId, ToProposer, ToRange, ToShare};
 use crate::Body;
-use crate::format::widened::Widened;
+use crate::format::attempt::Manner;
 
 const HEAD_BYTES: usize = 32;
 /// Some thirty messages.
@@ -86,11 +86,8 @@ impl Messages {
                 (kind::ACCEPT, id, at)
             }
             Message::Share(id, ToShare::Decide(Decision::Commit(at))) => (kind::COMMIT, id, at),
-            Message::Share(
-                id,
-                ToShare::PreAccept(Share { epoch, ref route, local, read_only, ref body, .. }),
-            ) => {
-                let rest = (epoch, route, Widened::new(local, &read_only), body);
+            Message::Share(id, ToShare::PreAccept(ref share)) => {
+                let rest = (share.epoch, &share.route, Manner::of(share), &share.body);
                 return self.push_long(kind::PRE_ACCEPT, id, &rest);
             }
             Message::Share(id, ref rest) => return self.push_long(kind::TO_SHARE, id, rest),
@@ -268,10 +265,10 @@ impl<'a> Packed<'a> {
 
     #[inline(never)]
     fn pre_accept(self) -> Result<Share, Malformed> {
-        let (epoch, route, widened, bytes) = self.rest()?;
-        let (local, read_only) = Widened::split(widened);
+        let (epoch, route, manner, bytes) = self.rest()?;
+        let (local, read_only, ageing) = Manner::split(manner);
         let body = self.packet.and_then(|packet| Body::within(packet, bytes)).ok_or(Malformed)?;
-        Ok(Share { id: self.id(), epoch, route, local, read_only, body })
+        Ok(Share { id: self.id(), epoch, route, local, read_only, ageing, body })
     }
 
     #[inline(never)]

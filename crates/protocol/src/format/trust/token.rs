@@ -270,7 +270,7 @@ mod tests {
             if let (true, [Operation::Put(_, value)]) = (holds, &operations[..]) {
                 *row = Some(value.clone());
             }
-            let entry = row.clone().map(|value| (Key::new("k"), Row { value, version: Version::default() }));
+            let entry = row.clone().map(|value| (Key::new("k"), Row::new(value, Version::default())));
             let verdict = if holds { Verdict::Committed } else { Verdict::GuardFailed(0) };
             let answer = Answer::Ran {
                 outcome: Outcome { verdict, epoch: Epoch(1), version: None },

@@ -91,7 +91,10 @@ impl Draft {
             written.extend(values.map(|write| (Key::new(write.cell.key()), write.row())));
             all.append(&writes);
         }
-        let sum = |key: Key| Some((row(&written, &key).map_or(Some(0), |row| row.value.integer())?, key));
+        let integer = |row: Option<Row>| {
+            row.as_ref().and_then(Row::added_to).map_or(Some(0), |row| row.value.integer())
+        };
+        let sum = |key: Key| Some((integer(row(&written, &key))?, key));
         let sums = tallied.into_iter().filter_map(sum).map(|(sum, key)| (key, sum)).collect();
         Some(Intact { until, late: all, sums })
     }

@@ -38,7 +38,10 @@ impl Executor {
         }
         let (footprint, coordinator) = (&execution.footprint, id.attempt.coordinator);
         // Until the decision the attempt stands at its id, so its turn at a later time is sure only if nothing waits at all.
-        let is_fit = self.voice(id) == Voice::Witness && !self.is_contended(context, execution);
+        // Its rows are loaded for the age there, too.
+        let is_fit = self.voice(id) == Voice::Witness
+            && !self.is_contended(context, execution)
+            && share.ageing.at(at) == footprint.age;
         if is_fit
             && !context.slots.load_share(&mut context.reads, footprint, share.body.rider_count(), Need::Now)
         {

@@ -31,7 +31,7 @@ impl Executor {
         {
             let slot = &context.slots[touch.slot];
             if let (Cell::Value(_), Some(row)) = (&slot.cell, slot.row())
-                && row.is_none_or(|row| row.value.len() <= WRITTEN_BACK_BYTES_MAX)
+                && row.is_none_or(|row| row.value.len() <= WRITTEN_BACK_BYTES_MAX && !row.expiry.is_set())
             {
                 let write = Write::of(slot.cell.view(), row);
                 rows.begin(write.version);

@@ -43,7 +43,7 @@ fn replay(store: &Store, journal: &[Edit]) {
                 let before = expected(&journal[..position.0 as usize - 1]);
                 let met = |owner: u8| {
                     let row = before[3 * usize::from(owner)]
-                        .map(|it| Row { value: Value::new([it]), version: Version::default() });
+                        .map(|it| Row::new(Value::new([it]), Version::default()));
                     cells(owner).map(|cell| {
                         if owner % 2 == 1 { Met::UNKNOWN } else { Met::of(cell.view(), row.as_ref()) }
                     })

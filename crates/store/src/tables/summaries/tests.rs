@@ -33,7 +33,7 @@ fn summarize(store: &Store) {
 
 fn scan(store: &Store, keys: &Bounds, reverse: bool, rows_max: usize) -> (Vec<(Key, Value)>, Option<Key>) {
     let span = Span { start: Key::new(&keys.start), end: Key::new(&keys.end) };
-    let scans = vec![ScanRead { span, reverse, rows_max, unstored: vec![] }];
+    let scans = vec![ScanRead { span, reverse, rows_max, unstored: vec![], age: Default::default() }];
     let done = store.begin_scans(ReadId(0), scans, ScanBudget { rows: 1000, bytes: 1 << 20 }).run().unwrap();
     let Completion::Scanned(_, mut pages) = done else { unreachable!() };
     let page = pages.remove(0);

@@ -65,6 +65,22 @@ impl Tables {
         Ok(())
     }
 
+    /// Rewrites the wanted tables where they are, the deepest first. So it costs no more than their own size.
+    pub fn rewrite_in_place(
+        &self,
+        family: Family,
+        is_wanted: impl Fn(&LiveFile) -> bool,
+    ) -> Result<(), Error> {
+        let listed = self.db.live_files()?;
+        for wanted in
+            self.tiers.layout(&listed, family).runs.into_values().rev().flatten().filter(|it| is_wanted(it))
+        {
+            self.take_turn(family, |turn, layout| turn.rewrite_if_listed(layout, wanted))?;
+        }
+        self.gather_if(family, is_wanted)?;
+        self.note_new_files().map(drop)
+    }
+
     /// Makes a run of level 0, if it has such a table.
     fn gather_if(&self, family: Family, is_wanted: impl Fn(&LiveFile) -> bool) -> Result<(), Error> {
         // A turn may be long in coming, so it is taken only if it seems needed.
@@ -114,6 +130,16 @@ impl Turn<'_> {
 
     pub fn rewrite(&self, table: &LiveFile) -> Result<(), Error> {
         self.compact(&[table], table.level, true)
+    }
+
+    /// For a table of a run, which may have been merged since it was chosen.
+    pub fn rewrite_if_listed(&self, layout: &Layout, chosen: &LiveFile) -> Result<(), Error> {
+        layout
+            .runs
+            .values()
+            .flatten()
+            .find(|table| table.name == chosen.name)
+            .map_or(Ok(()), |it| self.rewrite(it))
     }
 
     /// Takes the [next piece](Layout::next_piece). Returns where it ends, and its bytes.

@@ -85,14 +85,7 @@ fn renew(tables: &Tables, family: Family) -> Result<(), Error> {
         .take_while(|_| is_wanted())
         .filter(is_old)
     {
-        tables.take_turn(family, |turn, layout| {
-            layout
-                .runs
-                .values()
-                .flatten()
-                .find(|table| table.name == old.name)
-                .map_or(Ok(()), |it| turn.rewrite(it))
-        })?;
+        tables.take_turn(family, |turn, layout| turn.rewrite_if_listed(layout, old))?;
     }
     tables.note_new_files().map(drop)
 }

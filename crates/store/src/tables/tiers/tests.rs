@@ -509,8 +509,16 @@ fn a_statement_passes_over_the_runs_that_are_older_than_its_page() {
     node.add(2 * RUNS_MAX - 1, one_in_ten_accounts);
     let keys = Span { start: Key::new(account(5) + "/"), end: Key::new(account(5) + "0") };
     let statement = |reverse, rows_max| {
-        let (scans, before) =
-            (vec![ScanRead { span: keys.clone(), reverse, rows_max, unstored: vec![] }], bytes_read());
+        let (scans, before) = (
+            vec![ScanRead {
+                span: keys.clone(),
+                reverse,
+                rows_max,
+                unstored: vec![],
+                age: Default::default(),
+            }],
+            bytes_read(),
+        );
         let scans = node.store().begin_scans(ReadId(0), scans, ScanBudget { rows: 1_000, bytes: 1 << 20 });
         let Completion::Scanned(_, pages) = scans.run().unwrap() else { unreachable!() };
         let mut all: Vec<_> = node.rows.keys().map(Cell::key).filter(|key| keys.contains(key)).collect();

@@ -1,7 +1,7 @@
 //! Every mark, slice, base and "now" is compared with the ledger of all writes, whose sums are in the order of their versions.
 
 use tessera_changelog::Slice;
-use tessera_model::{Answer, Cell, Span, Ticket, Timestamp};
+use tessera_model::{Answer, Cell, CellView, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Region};
 use tessera_protocol::disk::StoreEdit;
 
@@ -51,6 +51,12 @@ impl World {
         if !self.has_ledger() {
             return Ok(());
         }
+        let is_misdated = |(version, cell, _, expiry): &(_, CellView, _, _)| {
+            self.monitor.expiry(&cell.to_cell(), version) != *expiry
+        };
+        if let Some(line) = writes.iter().find(is_misdated) {
+            return Err(Breach::new("false slice", format!("{id} has the wrong expiry in {line:?}")));
+        }
         let writes = writes.to_vec();
         self.count("watched", "slices", 1);
         self.count("watched", "shipped-writes", writes.len() as u64);
@@ -81,8 +87,8 @@ impl World {
         {
             let last = past.iter().rfind(|(version, _)| version.at < chunk.to);
             let found = chunk.rows.iter().find(|(other, _)| other == cell).map(|(_, row)| &row.value);
-            let has_expired =
-                found.is_none() && matches!(cell, Cell::Outcome(id) if id.uuid.time() < chunk.horizon);
+            let has_expired = found.is_none()
+                && last.is_some_and(|(version, _)| self.monitor.may_be_dropped(cell, version, chunk.horizon));
             let is_overlaid = last.is_some_and(|(version, _)| version.at >= chunk.from);
             if !is_overlaid && !has_expired && found != last.and_then(|(_, (value, _))| value.as_ref()) {
                 let times = chunk.from..chunk.to;

@@ -100,6 +100,16 @@ public final class Client implements AutoCloseable {
     put(copyFromUtf8(key), copyFromUtf8(value));
   }
 
+  /** Sets a key's value for a while, as a {@link Transaction} does. */
+  public void put(ByteString key, ByteString value, Duration keepFor) {
+    commit(new Transaction().put(key, value, keepFor));
+  }
+
+  /** The same, for text. */
+  public void put(String key, String value, Duration keepFor) {
+    put(copyFromUtf8(key), copyFromUtf8(value), keepFor);
+  }
+
   /** Removes a key. */
   public void delete(ByteString key) {
     commit(new Transaction().delete(key));

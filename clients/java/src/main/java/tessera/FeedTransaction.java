@@ -2,6 +2,7 @@ package tessera;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -15,11 +16,22 @@ import tessera.v1.FeedWrite;
  */
 public record FeedTransaction(
     String cursor, Version version, Optional<RequestId> id, Verdict verdict, List<Write> writes) {
-  /** A key's new value, also after an add or an append. A deleted key has none. */
-  public record Write(ByteString key, Optional<ByteString> value) {
+  /**
+   * A key's new value, also after an add or an append. A deleted key has none.
+   *
+   * @param expires when the row goes, for which the feed has no write
+   */
+  public record Write(ByteString key, Optional<ByteString> value, Optional<Instant> expires) {
+    /** One without a lifetime. */
+    public Write(ByteString key, Optional<ByteString> value) {
+      this(key, value, Optional.empty());
+    }
+
     static Write of(FeedWrite told) {
       return new Write(
-          told.getKey(), told.hasValue() ? Optional.of(told.getValue()) : Optional.empty());
+          told.getKey(),
+          told.hasValue() ? Optional.of(told.getValue()) : Optional.empty(),
+          Entry.expiry(told.getExpiresUnixMs()));
     }
   }
 

@@ -3,6 +3,7 @@ package tessera;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import tessera.v1.Guard;
 import tessera.v1.Operation;
 import tessera.v1.Put;
 import tessera.v1.StoreGrpc;
+import tessera.v1.TimedPut;
 import tessera.v1.TransactRequest;
 import tessera.v1.TransactResponse;
 
@@ -139,6 +141,21 @@ public final class Transaction {
   /** The same, for text. */
   public Transaction put(String key, String value) {
     return put(copyFromUtf8(key), copyFromUtf8(value));
+  }
+
+  /**
+   * A put whose row goes by itself, a little after {@code keepFor}. Until then an add or an append
+   * to it fails, and a plain put keeps it for good.
+   */
+  public Transaction put(ByteString key, ByteString value, Duration keepFor) {
+    long ms = Math.max(0, keepFor.plusNanos(999_999).toMillis());
+    TimedPut.Builder put = TimedPut.newBuilder().setKey(key).setValue(value).setKeepForMs(ms);
+    return write(key, Operation.newBuilder().setTimedPut(put));
+  }
+
+  /** The same, for text. */
+  public Transaction put(String key, String value, Duration keepFor) {
+    return put(copyFromUtf8(key), copyFromUtf8(value), keepFor);
   }
 
   /** Removes a key. */

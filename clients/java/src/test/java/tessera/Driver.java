@@ -101,6 +101,15 @@ record Driver(Client client) {
         };
     if (verb.equals("outcome")) {
       return client.outcome(id);
+    } else if (verb.equals("keep")) {
+      Instant began = Instant.now();
+      Receipt kept =
+          client.transact(new Transaction().put(counter, "x", Duration.ofHours(1)).get(counter));
+      Instant expires = kept.entry(1).flatMap(Entry::expires).orElse(began);
+      if (Duration.between(began, expires).toHours() != 1) {
+        throw new IllegalStateException("wrong expiry");
+      }
+      return kept.outcome();
     } else if (Set.of("pay", "pay-in-time", "pay-from-copy").contains(verb)) {
       // Java has no way to copy a transaction.
       Transaction payment = transfer.apply(id == null ? new Transaction() : new Transaction(id));

@@ -52,6 +52,7 @@ final class FeedDriver {
     for (FeedTransaction.Write write : it.writes()) {
       line.append(' ').append(hex(write.key()));
       write.value().ifPresent(value -> line.append('=').append(hex(value)));
+      write.expires().ifPresent(expires -> line.append('@').append(expires.toEpochMilli()));
     }
     System.out.println(line);
   }

@@ -94,7 +94,8 @@ impl HashReads {
             && self.0.values().all(|&(other, _)| other != asker)
         {
             let read = context.reads.begin(system.id, Reading::MapHash);
-            let scan = ScanRead { span, reverse: false, rows_max: 1, unstored: vec![] };
+            let scan =
+                ScanRead { span, reverse: false, rows_max: 1, unstored: vec![], age: Default::default() };
             let budget = ScanBudget { rows: 1, bytes: size_of::<u64>() };
             context.output.store.push(StoreWork::Scan(read, vec![scan], budget));
             self.0.insert(read, (asker, epoch));

@@ -84,7 +84,12 @@ fn a_restore_plans_anew_when_the_archives_cluster_has_joined_its_objects() {
     let mut joiner = Joiner::default();
     let mut ship = |from, to, key: &str| {
         let version = Version { at: Timestamp(from), ..Version::default() };
-        let write = Write { version, cell: Cell::Value(Key::new(key)), value: Some(Value::new(key)) };
+        let write = Write {
+            version,
+            cell: Cell::Value(Key::new(key)),
+            value: Some(Value::new(key)),
+            expiry: Default::default(),
+        };
         let region = Region { span: Span::data(), times: Timestamp(from)..Timestamp(to) };
         let mut object = archive.slice_writer(origin);
         object.add(region, Timestamp(0), [write]).unwrap();
@@ -214,7 +219,7 @@ fn an_outcome_that_cannot_be_decoded_is_not_restored() {
         if let Cell::Outcome(_) = cells.start {
             let cell =
                 Cell::Outcome(tessera_model::RequestId { home: Key::new("k"), uuid: Uuid([0x7f; 16]) });
-            part.push(cell, &Row { value: Value::new([0, 7, 1]), version: Default::default() }).unwrap();
+            part.push(cell, &Row::new(Value::new([0, 7, 1]), Default::default())).unwrap();
         }
         let end = PartEnd { cell: cells.end, to: at, resumed: Timestamp(0), horizon: at };
         archive.put(&mut part.finish(end).unwrap()).unwrap();

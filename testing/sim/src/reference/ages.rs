@@ -1,0 +1,75 @@
+//! When rows go, written from the contract and promise 14, and not from the protocol's code.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessera_model::{Age, Ageing, Expiry, Key, Lifetime, Operation, Timestamp, Transaction};
+
+use super::State;
+
+const MS: u64 = 1_000_000;
+
+/// Up to when one transaction finds rows gone, and how it dates those that it puts.
+#[derive(Clone, Copy)]
+pub struct Calendar {
+    pub age: Age,
+    pub retention: Duration,
+}
+
+impl Calendar {
+    pub fn at(at: Timestamp, Ageing { tick_ms, limit }: Ageing, retention: Duration) -> Self {
+        let (time, tick) = (limit.map_or(at, |limit| at.min(limit.0)).0, (tick_ms * MS).max(1));
+        Self { age: Age(Timestamp(time / tick * tick)), retention }
+    }
+
+    pub fn expiry(self, at: Timestamp, lifetime: Lifetime) -> Expiry {
+        let step = self.retention / 256;
+        let due = match lifetime {
+            Lifetime::For(ms) => (at + Duration::from_millis(ms + 5000) + 4 * step).0.div_ceil(MS),
+            Lifetime::Until(unix_ms) => unix_ms,
+        };
+        Expiry::from_unix_ms(due.next_multiple_of((step.as_millis() as u64).max(1)))
+    }
+}
+
+/// For each key, the age that answers have shown. No later request may have a lower one, or a row would come back.
+#[derive(Clone, Default)]
+pub struct Shown(BTreeMap<Key, Age>);
+
+impl Shown {
+    pub fn least_for(&self, transaction: &Transaction) -> Age {
+        self.0
+            .iter()
+            .filter(|(key, _)| meets(transaction, key))
+            .map(|(_, age)| *age)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Returns whether the transaction has met a row that had gone.
+    pub fn note(&mut self, state: &State, transaction: &Transaction, age: Age) -> bool {
+        let mut has_met = false;
+        for (key, (row, _)) in state.iter().filter(|(key, _)| meets(transaction, key)) {
+            if let Some(gone) = row.as_ref().filter(|row| row.expiry.has_passed(age)) {
+                let shown = self.0.entry(key.clone()).or_default();
+                (*shown, has_met) = (Age(gone.expiry.time()).max(*shown), true);
+            }
+        }
+        has_met
+    }
+}
+
+fn meets(Transaction { guards, operations, .. }: &Transaction, key: &Key) -> bool {
+    guards.iter().any(|guard| guard.key == *key)
+        || operations
+            .iter()
+            .any(|it| it.key() == Some(key) || matches!(it, Operation::Scan(scan) if scan.span.contains(key)))
+}
+
+/// The ages in this span that a reader of the state could tell apart, in order.
+pub fn candidates(state: &State, least: Age, most: Age) -> Vec<Age> {
+    let expiries = state.values().flat_map(|(row, _)| row).map(|row| Age(row.expiry.time()));
+    let mut ages = Vec::from_iter(expiries.filter(|age| (least..=most).contains(age)).chain([least]));
+    ages.sort();
+    ages
+}

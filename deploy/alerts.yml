@@ -6,7 +6,7 @@ groups:
       - alert: TesseraRequestsFailing
         expr: |
           sum by (job) (rate(tessera_answers_total{kind=~"aborted|unreachable|not_serving|unknown"}[5m]))
-            / sum by (job) (rate(tessera_answers_total[5m])) > 0.01
+            / sum by (job) (rate(tessera_answers_total{kind!="over_quota"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
@@ -21,7 +21,7 @@ groups:
       - alert: TesseraOverloaded
         expr: |
           sum without (kind) (rate(tessera_answers_total{kind="overloaded"}[5m]))
-            / sum without (kind) (rate(tessera_answers_total[5m])) > 0.01
+            / sum without (kind) (rate(tessera_answers_total{kind!="over_quota"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:

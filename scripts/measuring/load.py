@@ -29,6 +29,9 @@ SHORT_NAMES = {
     "statements_per_second": "statements_per_s",
     "statement_p99_ms": "statement_p99",
     "statement_errors": "statement_errors",
+    "scanned_rows_per_second": "scanned_rows_per_s",
+    "page_p99_ms": "page_p99",
+    "page_errors": "page_errors",
     "fast_path_share": "fast",
     "server_cpu_us_per_transfer": "cpu_us",
     "server_cpu_us_per_read": "cpu_us",
@@ -42,7 +45,7 @@ SHORT_NAMES = {
     "audit": "audit",
 }
 DETAILS = {"hot_per_s", "fast", "mib", "lag_p99", "resends"}
-LEFT_OUT_IF_ZERO = {"moves", "moves_failed", "statement_errors", "resends", "aborts", "refusals"}
+LEFT_OUT_IF_ZERO = {"moves", "moves_failed", "statement_errors", "page_errors", "resends", "aborts", "refusals"}
 
 
 def rounded(value):

@@ -60,6 +60,7 @@ family(steady, {
     "hottest": ("the hottest range moves every 5 s, at peak", {"moves_per_second": 0.2, "move_hottest": True}),
     "long-keys": ("at-rest, with accounts whose keys are like acct/<uuid>", {"long_keys": True}),
     "statements": ("1,000 statement scans a second beside the peak", {"statements_per_second": 1000}),
+    "scanners": ("100 readers page through the accounts, beside 1/3 of peak", {"share": 1 / 3, "scanners": 100}),
     "reads": ("single-key reads, at 10/3 of peak", {"share": 10 / 3, "kind": "read"}),
 })  # fmt: skip
 

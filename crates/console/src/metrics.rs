@@ -92,6 +92,14 @@ fn render(host: &Host, report: &Report, stuck: &[Stuck], archived: Option<Archiv
 fn traffic(out: &mut Exposition, traffic: &Traffic) {
     out.counter("tessera_answers_total", "Answers to clients, by kind.")
         .by("kind", traffic.answers().map(|(kind, count)| (<&str>::from(kind), count)));
+    let (reads, waited) = traffic.large_reads();
+    out.counter(
+        "tessera_large_reads_total",
+        "Scans of many rows that have had their turn, or were refused it.",
+    )
+    .value(reads);
+    out.counter("tessera_large_reads_waited_seconds_total", "How long those have waited for it.")
+        .value(waited.as_secs_f64());
     let help = "Time from a request's arrival to its answer, refusals left out.";
     // In each decade 1, 1.5, 2.5 and 5.
     let is_shown = |index| [0, 2, 4, 7].contains(&(index % 10));

@@ -62,6 +62,8 @@ pub struct Traffic {
     answers: [AtomicU64; AnswerKind::COUNT],
     latencies: Histogram,
     writes: AtomicU64,
+    large_reads: AtomicU64,
+    large_reads_waited_us: AtomicU64,
 }
 
 impl Traffic {
@@ -88,6 +90,17 @@ impl Traffic {
 
     pub fn refused(&self, failure: &Failure, requests: usize) {
         self.answers[AnswerKind::of_failure(failure) as usize].fetch_add(requests as u64, Relaxed);
+    }
+
+    /// One has left their line after so long.
+    pub fn note_large_read(&self, waited: Duration) {
+        self.large_reads.fetch_add(1, Relaxed);
+        self.large_reads_waited_us.fetch_add(waited.as_micros() as u64, Relaxed);
+    }
+
+    /// How many there have been, and how long they have waited in all.
+    pub fn large_reads(&self) -> (u64, Duration) {
+        (self.large_reads.load(Relaxed), Duration::from_micros(self.large_reads_waited_us.load(Relaxed)))
     }
 
     pub fn refused_over_quota(&self) {

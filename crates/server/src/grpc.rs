@@ -37,6 +37,7 @@ use crate::Caller;
 use crate::gate::Rule;
 use crate::ingress::{HANDSHAKE_TIME_MAX, Socket};
 use crate::lanes::Lanes;
+use crate::large_reads::LargeReads;
 use crate::pacer::{Pacer, Room};
 use crate::quotas::Quotas;
 use crate::store::Store;
@@ -67,6 +68,7 @@ pub struct Services {
     pub node: Handle,
     pub tls: Option<Tls>,
     pub room: Room,
+    pub large_reads: LargeReads,
     pub quotas: Quotas,
     pub top: Arc<Top>,
     pub lanes: Lanes,

@@ -30,10 +30,12 @@ impl Window {
         self.bytes.load(SeqCst) >= WINDOW_BYTES + bytes
     }
 
-    /// Only one task may wait.
     pub async fn open(&self) {
         while self.is_full() {
-            self.opened.notified().await;
+            let opened = self.opened.notified();
+            if self.is_full() {
+                opened.await;
+            }
         }
     }
 
@@ -47,7 +49,7 @@ impl Drop for Portion {
     fn drop(&mut self) {
         let before = self.0.bytes.fetch_sub(self.1, SeqCst);
         if before >= WINDOW_BYTES && before - self.1 < WINDOW_BYTES {
-            self.0.opened.notify_one();
+            self.0.opened.notify_waiters();
         }
     }
 }

@@ -120,6 +120,10 @@ impl Context {
         self.node.cpu.note_wait(chore, wait, now, &self.timing);
     }
 
+    pub fn share_of_large_reads(&self) -> f64 {
+        self.node.cpu.pressure.share_of_large_reads(self.now(), &self.timing)
+    }
+
     /// Some of its pieces have lately had to wait.
     pub fn holds_back(&self, chore: Chore) -> bool {
         self.now() < self.node.cpu.accounts[chore as usize].held_until

@@ -9,7 +9,7 @@ use tessera_model::{Failure, NodeId};
 use super::Coordinator;
 use super::forwarding::{is_fit_to_forward, ranges_of};
 use crate::context::{Asker, Context};
-use crate::flow::{Capacity, Intake, Taken, Waiting};
+use crate::flow::{Capacity, Intake, Party, Taken, Waiting};
 use crate::format::forward::{CallName, Forward};
 use crate::replica::Replicas;
 use crate::{Body, Limits};
@@ -33,8 +33,14 @@ impl Coordinator {
             return context.answer(Asker::Origin(origin, call), Err(Failure::NotServing));
         }
         let (bytes, timeout) = (request.weight(), Some(Duration::from_millis(timeout_ms.into())));
-        let waiting =
-            Waiting { requests: (origin, call, request), count: 1, bytes, arrived: context.now(), timeout };
+        let waiting = Waiting {
+            requests: (origin, call, request),
+            party: Party::default(),
+            count: 1,
+            bytes,
+            arrived: context.now(),
+            timeout,
+        };
         refuse(context, self.gathering.line.push(waiting));
     }
 
@@ -52,7 +58,14 @@ impl Coordinator {
             refuse(context, late);
             for waiting in begun {
                 let (timeout, (origin, call, request)) = (waiting.time_left(context.now()), waiting.requests);
-                self.offer(context, replicas, Asker::Origin(origin, call), request, timeout);
+                self.offer(
+                    context,
+                    replicas,
+                    Asker::Origin(origin, call),
+                    Party::default(),
+                    request,
+                    timeout,
+                );
             }
             if !more {
                 return;

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use tessera_model::{Failure, Instant, Key, RangeId};
 
 use self::place::{Index, Place, PlaceView, places};
-use super::line::{Line, SWEEP_PERIOD, Waiting};
+use super::line::{Line, Party, SWEEP_PERIOD, Waiting};
 use super::window::{Margin, Window};
 use crate::Body;
 use crate::context::report::{Event, Limit};
@@ -100,6 +100,7 @@ impl Gates {
         &mut self,
         context: &mut Context,
         asker: Asker,
+        party: Party,
         request: &Body,
         timeout: Option<Duration>,
     ) -> bool {
@@ -112,7 +113,7 @@ impl Gates {
         let requests = Waiter { asker, request: request.clone(), passed: GateIds::new() };
         self.line_up(
             gate,
-            Waiting { requests, count: 1, bytes: request.weight(), arrived: context.now(), timeout },
+            Waiting { requests, party, count: 1, bytes: request.weight(), arrived: context.now(), timeout },
         );
         self.set_timer(context);
         true

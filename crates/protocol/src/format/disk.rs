@@ -39,7 +39,7 @@ impl JournalWork {
     }
 }
 
-/// Work that changes the store, or has a place among its changes. It is begun in order.
+/// Work that changes the store, or has a place among its changes. It is begun in order, but a scan may pass earlier work.
 #[derive(Debug)]
 pub enum StoreWork {
     /// Ends in [`Completion::Stored`] once reads see it.
@@ -47,8 +47,8 @@ pub enum StoreWork {
     /// Make all earlier writes durable, without holding up later ones. Ends in
     /// [`Completion::Flushed`] with this position.
     Flush(Position),
-    /// Runs the scans in order and within one budget, on a snapshot that has all earlier writes and holds up
-    /// no later one. Ends in [`Completion::Scanned`], with a page for each. It may end with none if a later
+    /// Runs the scans in order and within one budget, on a snapshot that has all writes that were reported as stored,
+    /// and no later write. It holds up none. Ends in [`Completion::Scanned`], with a page for each. It may end with none if another
     /// edit clears or replaces rows that lie in or between their spans.
     Scan(ReadId, Vec<ScanRead>, ScanBudget),
     /// Nobody needs the pages of this [`StoreWork::Scan`], so it may end with none.

@@ -12,6 +12,9 @@ use crate::context::gauges::moving_mean;
 
 /// Of a core. Chores get this much however long transactions wait.
 pub(super) const SHARE_MIN: f64 = 0.1;
+/// The same for large reads, and for each of a node's lanes. They also hold up writers in a way that no wait here shows.
+const LARGE_READS_SHARE_MIN: f64 = 0.05;
+const LARGE_READS_SHARE_MAX: f64 = 0.25;
 /// A hop passes about so many threads that each wait for a core.
 const THREADS_PER_HOP: u32 = 2;
 
@@ -69,6 +72,16 @@ impl Pressure {
         self.share_at(self.core_wait * THREADS_PER_HOP, now, timing)
     }
 
+    /// Whoever asks for them has the next ready, so they give way sooner than chores, and for longer after a transaction.
+    pub fn share_of_large_reads(&self, now: Instant, timing: &Timing) -> f64 {
+        let until = self.transactions_until + timing.large_reads_restraint();
+        if !self.has_had_transaction && (now >= until || self.transactions_until == Instant::default()) {
+            return f64::INFINITY;
+        }
+        let share = timing.easy_wait_for_large_reads().div_duration_f64(self.wait()).powi(2);
+        share.clamp(LARGE_READS_SHARE_MIN, LARGE_READS_SHARE_MAX)
+    }
+
     fn share_at(&self, wait: Duration, now: Instant, timing: &Timing) -> f64 {
         if wait.is_zero() || !self.has_transactions(now) {
             return f64::INFINITY;
@@ -118,6 +131,20 @@ mod tests {
         assert_eq!(shares(true, 100, 1250), [25, 25]);
         assert_eq!(shares(true, 900_000, 900_000), [10, 10]);
         assert_eq!(shares(false, 900_000, 900_000), [999, 999]);
+    }
+
+    #[test]
+    fn large_reads_keep_a_floor_and_are_let_loose_only_a_while_after_the_last_transaction() {
+        let mut node = Node(Pressure::default(), Instant::default());
+        let mut share_after = |millis, has_transactions, wait| {
+            node.run(millis, has_transactions, wait, 0);
+            node.0.share_of_large_reads(node.1, &Timing::default())
+        };
+        assert_eq!(share_after(10, false, 0), f64::INFINITY);
+        assert_eq!(share_after(1000, true, 900_000), LARGE_READS_SHARE_MIN);
+        assert_eq!(share_after(1000, true, 0), LARGE_READS_SHARE_MAX);
+        assert_eq!(share_after(1000, false, 0), LARGE_READS_SHARE_MAX);
+        assert_eq!(share_after(1000, false, 900_000), f64::INFINITY);
     }
 
     #[test]

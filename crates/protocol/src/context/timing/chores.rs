@@ -10,6 +10,11 @@ impl Timing {
         self.quiet / 32
     }
 
+    /// The same for large reads, which their callers never stop asking for.
+    pub(crate) fn easy_wait_for_large_reads(&self) -> Duration {
+        self.easy_wait() / 4
+    }
+
     /// A node is full once its hops have waited this long on average, for about [`Self::fullness_memory`].
     pub(crate) fn full_wait(&self) -> Duration {
         self.least_lag()
@@ -22,6 +27,11 @@ impl Timing {
     /// For how long after a transaction chores give way to the next.
     pub(crate) fn transaction_memory(&self) -> Duration {
         self.fence
+    }
+
+    /// Large reads do so for this much longer.
+    pub(crate) fn large_reads_restraint(&self) -> Duration {
+        self.gossip
     }
 
     /// A chore may save up this much of its share, to make up for turns that come late.

@@ -145,7 +145,12 @@ impl Admission {
 
     pub fn capacity(&mut self, context: &Context) -> Capacity {
         let service_time = self.forecast.service_time(context.now(), self.window.under_way());
-        Capacity { room: self.room(), service_time, scale: scale(&context.map) }
+        Capacity {
+            room: self.room(),
+            service_time,
+            scale: scale(&context.map),
+            large_reads: context.share_of_large_reads(),
+        }
     }
 
     pub fn stall(&mut self, context: &Context, pass: &mut Pass, request: &Body) {

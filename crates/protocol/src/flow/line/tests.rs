@@ -14,6 +14,7 @@ fn at(millis: u64) -> Instant {
 fn request(arrived: u64, timeout: Option<u64>) -> Waiting<u64> {
     Waiting {
         requests: arrived,
+        party: Party::default(),
         count: 1,
         bytes: 1,
         arrived: at(arrived),
@@ -98,4 +99,58 @@ fn a_full_line_of_patient_callers_keeps_no_others_out() {
     let [begun, _] = turn(&mut intake, 3, ROOMY);
     let shares = [0, 1, 2].map(|line| begun.iter().filter(|&&arrived| arrived == line).count());
     assert!(shares.iter().all(|&share| share >= 20), "{shares:?}");
+}
+
+/// Requests that are named by their caller and connection, as 10 × caller + connection.
+fn push_as(intake: &mut Intake<u64>, name: u64, requests: usize, bytes: usize) -> Vec<u64> {
+    let party = Party { caller: name / 10, connection: name % 10 };
+    let shed = (0..requests)
+        .flat_map(|_| intake.push(Waiting { requests: name, party, bytes, ..request(0, Some(10_000)) }));
+    shed.map(|shed| shed.requests).collect()
+}
+
+fn shares<const N: usize>(intake: &mut Intake<u64>, room: usize, names: [u64; N]) -> [usize; N] {
+    let [begun, _] = turn(intake, 1, Capacity { room, ..ROOMY });
+    names.map(|name| begun.iter().filter(|&&other| other == name).count())
+}
+
+#[test]
+fn callers_get_equal_shares_however_many_connections_they_open_and_those_share_their_callers() {
+    let mut intake = intake([]);
+    for (name, requests) in [(11, 1000), (12, 100), (13, 100), (21, 100)] {
+        push_as(&mut intake, name, requests, 1);
+    }
+    assert_eq!(shares(&mut intake, 60, [11, 12, 13, 21]), [10, 10, 10, 30]);
+    push_as(&mut intake, 31, 100, 1);
+    assert!(shares(&mut intake, 60, [31]) <= [21], "a newcomer has saved up no turns");
+}
+
+#[test]
+fn large_requests_get_fewer_turns() {
+    let mut intake = intake([]);
+    push_as(&mut intake, 11, 100, 9 * BYTES_PER_COST);
+    push_as(&mut intake, 21, 100, 1);
+    assert_eq!(shares(&mut intake, 55, [11, 21]), [5, 50]);
+}
+
+#[test]
+fn a_flood_over_many_connections_sheds_only_its_own_requests_and_keeps_nobody_waiting() {
+    let (mut intake, full) = (intake([]), Limits::default().requests);
+    push_as(&mut intake, 21, full / 4, 1);
+    let shed = Vec::from_iter((10..20).flat_map(|name| push_as(&mut intake, name, full, 1)));
+    assert!(!shed.is_empty() && !shed.contains(&21));
+    assert!(!push_as(&mut intake, 31, 1, 1).contains(&31));
+    assert_eq!(shares(&mut intake, 3, [21, 31]), [1, 1]);
+}
+
+#[test]
+fn connections_that_have_gone_are_forgotten() {
+    let (mut line, mut late) = (Line::new(Duration::ZERO), Vec::new());
+    for (number, timeout) in (0..1000).zip([None, Some(10_000)].into_iter().cycle()) {
+        line.push(Waiting { party: Party { caller: number % 7, connection: number }, ..request(0, timeout) });
+    }
+    while line.next(at(1), Duration::ZERO, &mut late).is_some() {}
+    line.sweep(at(1000), Duration::ZERO, &mut late);
+    assert!(line.classes.is_blank());
+    assert_eq!((late.len(), line.requests(), line.bytes()), (500, 0, 0));
 }

@@ -21,10 +21,14 @@ def story():
     cluster = Cluster(3)
     cluster.must("init", "--ranges", 3)
     runs = [cluster.must(*LOAD.split(), "--scanners", count, timeout=180) for count in (0, 100) * 3]
-    alone, beside = ([float(run["p99_ms"]) if not run["errors"] else 30_000 for run in runs[it::2]] for it in (0, 1))
+    alone, beside = (
+        [float(run["p99_ms"]) if not run["errors"] else 30_000 for run in runs[it::2]] for it in (0, 1)
+    )
     need(max(alone) < 3 * min(alone), f"the machine is too busy: the p99 without readers was {alone} ms")
     pages, errors = ([run[figure] for run in runs[1::2]] for figure in ("pages_per_second", "page_errors"))
-    words = f"the p99 was {alone} ms alone, and {beside} beside {pages} pages a second, of which {errors} failed"
+    words = (
+        f"the p99 was {alone} ms alone, and {beside} beside {pages} pages a second, of which {errors} failed"
+    )
     return median(beside) <= 2 * median(alone) and min(pages) > 0 and not any(errors), words
 
 

@@ -31,8 +31,11 @@ const WRITE_BYTES_MIN: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Journal {
-    /// The facts of the open batch, and how many they are.
+    /// The last facts of the open batch, which are not yet in the ring.
     entries: Vec<u8>,
+    /// Those of a lane that has done its work.
+    piece: Option<Arc<[u8]>>,
+    /// Of the whole open batch.
     entry_count: usize,
     open: Batch,
     /// In a replay, what the writes of the next effect have met.
@@ -108,7 +111,7 @@ impl Journal {
 
     /// Whether there may be facts that are not yet on their way to the disk. A branch finds out when it joins.
     fn is_open(&self) -> bool {
-        !self.entries.is_empty() || self.branch.is_some()
+        self.entry_count > 0 || self.branch.is_some()
     }
 
     pub fn synced(&self) -> Position {
@@ -164,7 +167,7 @@ impl Journal {
 
     /// The batch that holds the last fact.
     pub fn tip(&self) -> Position {
-        if self.entries.is_empty() { self.appended } else { self.appended.next() }
+        if self.entry_count == 0 { self.appended } else { self.appended.next() }
     }
 
     /// The batch that the next fact goes into.
@@ -188,7 +191,7 @@ impl Journal {
             Patience::Long => timing.hold(),
             Patience::Idle => timing.idle_sync(),
         };
-        (!self.entries.is_empty()).then(|| self.opened_at + patience())
+        (self.entry_count > 0).then(|| self.opened_at + patience())
     }
 
     pub fn write(&mut self, now: Instant, fact: &Fact) -> Position {
@@ -218,7 +221,7 @@ impl Journal {
 
     /// The fact keeps its place in the order, but waits long for a sync to share.
     pub fn write_idly(&mut self, now: Instant, fact: &Fact) {
-        if self.entries.is_empty() {
+        if self.entry_count == 0 {
             (self.opened_at, self.patience) = (now, Patience::Idle);
         }
         self.append(fact);
@@ -331,22 +334,31 @@ impl Journal {
 
     /// Closes the open batch if someone waits for it, or if it is `overdue`.
     pub fn cut(&mut self, now: Instant, overdue: bool) -> Option<JournalWork> {
-        if self.entries.is_empty() || !(self.urgent || overdue) {
+        if self.entry_count == 0 || !(self.urgent || overdue) {
             return None;
         }
         self.urgent = false;
+        self.shelve();
         self.appended = self.appended.next();
         self.writes_bytes = self.open.first_writes_bytes().unwrap_or(self.writes_bytes);
         let next = Batch { held: self.open.held.successor(), ..Batch::default() };
         self.unsynced.push_back(Batch { started_at: now, ..std::mem::replace(&mut self.open, next) });
-        let bytes: Arc<[u8]> = self.entries[..].into();
+        let (pieces, count) = (self.ring.pieces_of(self.appended), std::mem::take(&mut self.entry_count));
+        Some(JournalWork::Append(self.appended, Entries { pieces, count }))
+    }
+
+    /// Moves the last facts to the ring.
+    fn shelve(&mut self) {
+        if let Some(piece) = self.take_piece() {
+            self.ring.push(self.open_position(), piece);
+        }
+    }
+
+    fn take_piece(&mut self) -> Option<Arc<[u8]>> {
+        let piece = (!self.entries.is_empty()).then(|| self.entries[..].into());
         self.entries.clear();
         self.entries.shrink_to(OPEN_CAPACITY_MAX);
-        self.ring.push(self.appended, &bytes);
-        Some(JournalWork::Append(
-            self.appended,
-            Entries { bytes, count: std::mem::take(&mut self.entry_count) },
-        ))
+        piece
     }
 
     /// Returns the messages that may now leave. However little a sync holds, it takes `page_bytes` of the disk.
@@ -417,35 +429,25 @@ impl Journal {
 
     /// A fact that it remembers, and its batch.
     pub fn recall(&self, offset: Offset) -> (Position, Fact) {
-        if let Some(branch) = &self.branch {
-            return branch.recall(&self.entries, offset);
-        }
-        let offset = self.locate(offset);
-        match offset.at.checked_sub(self.ring.end().at) {
-            Some(start) => (self.tip(), decode(&self.entries[start as usize..])),
-            None => {
-                (self.ring.batch_of(offset), self.ring.read(offset, |bytes| postcard::from_bytes(bytes).ok()))
-            }
-        }
-    }
-
-    /// The same without its batch, which takes a search among tens of thousands.
-    #[inline]
-    pub fn recall_fact(&self, offset: Offset) -> Fact {
-        postcard::from_bytes(self.piece_from(offset)).unwrap_or_else(|_| self.recall(offset).1)
+        let (batch, bytes) = self.read(offset);
+        (batch, postcard::from_bytes(bytes).expect("a fact decodes as it was encoded"))
     }
 
     /// Brings the start of a fact that it remembers into the processor's cache.
     pub fn warm(&self, offset: Offset, bytes: usize) {
-        let piece = self.piece_from(offset);
+        let (_, piece) = self.read(offset);
         warm(&piece[..bytes.min(piece.len())]);
     }
 
-    /// What the ring has in one piece from the fact on, which may be nothing.
-    #[inline]
-    fn piece_from(&self, offset: Offset) -> &[u8] {
-        let trunk = self.trunk();
-        if offset < trunk.ring.end() { trunk.ring.piece_from(trunk.locate(offset)) } else { &[] }
+    fn read(&self, offset: Offset) -> (Position, &[u8]) {
+        if let Some(branch) = &self.branch {
+            return branch.read(&self.entries, offset);
+        }
+        let offset = self.locate(offset);
+        match offset.at.checked_sub(self.ring.end().at) {
+            Some(start) => (self.open_position(), &self.entries[start as usize..]),
+            None => self.ring.read(offset),
+        }
     }
 
     /// If it remembers too much, the offset before which it had better forget.
@@ -454,12 +456,8 @@ impl Journal {
     }
 
     pub fn forget_before(&mut self, offset: Offset) {
-        self.ring.drop_before(offset);
+        self.ring.drop_before(offset, self.open_position());
         let start = self.ring.start().at;
         while self.joints.pop_front_if(|joint| joint.fork < start).is_some() {}
     }
-}
-
-fn decode(bytes: &[u8]) -> Fact {
-    postcard::from_bytes(bytes).expect("a fact decodes as it was encoded")
 }

@@ -38,7 +38,7 @@ impl World {
         let mut has_token = false;
         self.end_process(id, false, |node, drive| {
             if let Some(JournalWork::Append(position, entries)) = node.stop() {
-                drive.journal.append(position, &entries.bytes);
+                drive.journal.append(position, &entries.bytes());
                 drive.journal.sync().expect("only a crash fails a sync");
                 has_token = true;
             }

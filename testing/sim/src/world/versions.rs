@@ -42,7 +42,7 @@ impl World {
                 check(
                     id,
                     version,
-                    &Entry::decode_all(&entries.bytes).expect("entries decode as they were encoded"),
+                    &Entry::decode_all(&entries.bytes()).expect("entries decode as they were encoded"),
                 )?;
             }
         }

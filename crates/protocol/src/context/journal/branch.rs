@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tessera_model::{Instant, Position};
 
-use super::{Fact, Held, Journal, OPEN_CAPACITY_MAX, Offset, Patience};
+use super::{Held, Journal, Offset, Patience};
 use crate::Lanes;
 use crate::format::disk::StoreEdit;
 
@@ -38,11 +38,11 @@ impl Branch {
     }
 
     /// `entries` are the branch's own.
-    pub fn recall(&self, entries: &[u8], offset: Offset) -> (Position, Fact) {
+    pub fn read<'a>(&'a self, entries: &'a [u8], offset: Offset) -> (Position, &'a [u8]) {
         if offset < self.trunk.end() {
-            return self.trunk.recall(offset);
+            return self.trunk.read(offset);
         }
-        (self.trunk.open_position(), super::decode(&entries[offset.lane().1..]))
+        (self.trunk.open_position(), &entries[offset.lane().1..])
     }
 }
 
@@ -60,6 +60,11 @@ impl Journal {
         self.open.bytes
     }
 
+    /// The last step of a lane, which spares the join a copy.
+    pub fn end_branch(&mut self) {
+        self.piece = self.take_piece();
+    }
+
     pub fn leave_trunk(&mut self) {
         self.branch = None;
     }
@@ -72,13 +77,13 @@ impl Journal {
         lane: usize,
         branch: &'a mut Self,
     ) -> &'a mut Held {
-        if !branch.entries.is_empty() {
+        if let Some(piece) = branch.piece.take().or_else(|| branch.take_piece()) {
             self.joints.push_back(Joint { fork: fork.at, lane, start: self.end().at });
             self.open_for_a_sync(now);
+            self.shelve();
+            self.ring.push(self.open_position(), piece);
         }
         self.patience = self.patience.min(branch.patience);
-        self.entries.append(&mut branch.entries);
-        branch.entries.shrink_to(OPEN_CAPACITY_MAX);
         self.entry_count += std::mem::take(&mut branch.entry_count);
         self.grown_bytes += std::mem::take(&mut branch.grown_bytes);
         self.count(std::mem::take(&mut branch.open.bytes));

@@ -1,14 +1,13 @@
-//! The latest batches of the journal, kept in memory as they were written.
+//! The latest facts of the journal, kept in memory as they were written.
 //!
 //! They hold the body and the effect of every attempt that was lately applied, so a record need only say where.
-//! It keeps its memory as it goes round, since the first touch of a fresh page can stop a thread for milliseconds.
+//! Its pieces are the very ones that go to the disk. A lane makes its own, so the core thread copies none of those.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tessera_model::Position;
 
-/// A ring grows piece by piece, since the allocator has small blocks ready whose pages were touched before.
-const PIECE_BYTES_MAX: usize = 64 << 10;
 /// A ring that is full gives up one part in this many.
 const STEPS: usize = 32;
 
@@ -30,106 +29,62 @@ impl Offset {
 
 #[derive(Default)]
 pub(super) struct Ring {
-    /// Each begins at a multiple of the length of a piece, and the first holds the start.
-    pieces: VecDeque<Vec<u8>>,
-    spares: Vec<Vec<u8>>,
-    /// The logarithm of the length of a piece.
-    piece_bits: u32,
-    /// Where each begins.
-    batches: VecDeque<(Offset, Position)>,
-    start: Offset,
+    pieces: VecDeque<Piece>,
     end: Offset,
     limit: usize,
 }
 
+/// Some whole facts of one batch.
+struct Piece {
+    start: u64,
+    batch: Position,
+    bytes: Arc<[u8]>,
+}
+
 impl Ring {
     pub fn new(limit: usize) -> Self {
-        Self { limit, piece_bits: (limit / STEPS).clamp(1, PIECE_BYTES_MAX).ilog2(), ..Self::default() }
+        Self { limit, ..Self::default() }
     }
 
     pub fn start(&self) -> Offset {
-        self.start
+        self.pieces.front().map_or(self.end, |piece| Offset::new(piece.start))
     }
 
     pub fn end(&self) -> Offset {
         self.end
     }
 
-    pub fn push(&mut self, position: Position, mut bytes: &[u8]) {
-        self.batches.push_back((self.end, position));
-        while !bytes.is_empty() {
-            let (index, used) = self.place_of(self.end);
-            if index == self.pieces.len() {
-                self.pieces
-                    .push_back(self.spares.pop().unwrap_or_else(|| Vec::with_capacity(1 << self.piece_bits)));
-            }
-            let (fitting, rest) = bytes.split_at(bytes.len().min((1 << self.piece_bits) - used));
-            self.pieces[index].extend_from_slice(fitting);
-            (self.end, bytes) = (Offset::new(self.end.at + fitting.len() as u64), rest);
-        }
+    pub fn push(&mut self, batch: Position, bytes: Arc<[u8]>) {
+        let start = self.end.at;
+        self.end = Offset::new(start + bytes.len() as u64);
+        self.pieces.push_back(Piece { start, batch, bytes });
     }
 
-    /// The offset must be kept.
-    pub fn batch_of(&self, offset: Offset) -> Position {
-        self.batches[self.batches.partition_point(|(start, _)| *start <= offset) - 1].1
+    /// The pieces of the batch, which must be the last.
+    pub fn pieces_of(&self, batch: Position) -> Vec<Arc<[u8]>> {
+        let count = self.pieces.iter().rev().take_while(|piece| piece.batch == batch).count();
+        self.pieces.range(self.pieces.len() - count..).map(|piece| piece.bytes.clone()).collect()
     }
 
-    /// Shows `decode` more and more of the bytes from the offset on, until it has enough. The offset must be kept.
+    /// The batch of a fact that is kept, and bytes that begin with all of that fact.
     #[inline]
-    pub fn read<T>(&self, offset: Offset, decode: impl Fn(&[u8]) -> Option<T>) -> T {
-        decode(self.piece_from(offset)).unwrap_or_else(|| {
-            let (mut bytes, mut later) =
-                (self.piece_from(offset).to_vec(), self.pieces.range(self.place_of(offset).0 + 1..));
-            loop {
-                assert!(later.len() > 0, "a fact decodes as it was encoded");
-                later
-                    .by_ref()
-                    .take(1 + (bytes.len() >> self.piece_bits))
-                    .for_each(|piece| bytes.extend(piece));
-                if let Some(found) = decode(&bytes) {
-                    return found;
-                }
-            }
-        })
-    }
-
-    /// What lies in one piece from the offset on. That may end within a fact.
-    #[inline]
-    pub fn piece_from(&self, offset: Offset) -> &[u8] {
-        let (index, within) = self.place_of(offset);
-        &self.pieces[index][within..]
+    pub fn read(&self, offset: Offset) -> (Position, &[u8]) {
+        let piece = &self.pieces[self.pieces.partition_point(|piece| piece.start <= offset.at) - 1];
+        (piece.batch, &piece.bytes[(offset.at - piece.start) as usize..])
     }
 
     /// If it is over its limit, the offset before which it had better drop its batches.
     pub fn overflow(&self) -> Option<Offset> {
-        let excess = (self.end.at - self.start.at).checked_sub(self.limit as u64 + 1)?;
-        Some(Offset::new(self.start.at + excess + (self.limit / STEPS) as u64))
+        let start = self.start().at;
+        let excess = (self.end.at - start).checked_sub(self.limit as u64 + 1)?;
+        Some(Offset::new(start + excess + (self.limit / STEPS) as u64))
     }
 
-    /// Drops the batches that end by the offset.
-    pub fn drop_before(&mut self, offset: Offset) {
-        let mut start = self.start;
-        while let next = self.batches.get(1).map_or(self.end, |(next, _)| *next)
-            && next <= offset
-            && self.batches.pop_front().is_some()
-        {
-            start = next;
-        }
-        for mut piece in self.pieces.drain(..self.place_of(start).0) {
-            piece.clear();
-            self.spares.push(piece);
-        }
-        self.start = start;
-        // It is over its limit by a batch before it is told to drop any.
-        let room = (self.limit + self.limit / 4) >> self.piece_bits;
-        self.spares.truncate(room.saturating_sub(self.pieces.len()));
-    }
-
-    /// Its piece, and its place in that.
-    #[inline]
-    fn place_of(&self, offset: Offset) -> (usize, usize) {
-        let index = (offset.at >> self.piece_bits) - (self.start.at >> self.piece_bits);
-        (index as usize, (offset.at & ((1 << self.piece_bits) - 1)) as usize)
+    /// Drops the batches that end by the offset, and are older than the `open` one.
+    pub fn drop_before(&mut self, offset: Offset, open: Position) {
+        let is_kept = (self.start()..self.end).contains(&offset);
+        let first = if is_kept { self.read(offset).0 } else { open };
+        while offset >= self.start() && self.pieces.pop_front_if(|piece| piece.batch < first).is_some() {}
     }
 }
 
@@ -138,21 +93,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_kept_offset_leads_to_the_rest_of_its_batch_however_the_ring_has_turned() {
+    fn every_kept_offset_leads_to_the_rest_of_its_piece_and_batches_go_whole() {
         let (mut ring, mut random, mut all) = (Ring::new(256), fastrand::Rng::with_seed(1), Vec::new());
-        for position in (1..500).map(Position) {
-            let batch: Vec<u8> = (0..random.usize(1..40)).map(|_| random.u8(..)).collect();
-            all.extend((0..batch.len()).map(|index| (position, batch[index..].to_vec())));
-            ring.overflow().into_iter().for_each(|offset| ring.drop_before(offset));
-            ring.push(position, &batch);
-            for offset in (ring.start().at..ring.end().at).map(Offset::new) {
-                let expected = &all[offset.at as usize];
-                let bytes = ring.read(offset, |bytes| bytes.get(..expected.1.len()).map(Vec::from));
-                let piece = ring.piece_from(offset);
-                assert!(!piece.is_empty() && (piece.starts_with(&bytes) || bytes.starts_with(piece)));
-                assert_eq!(&(ring.batch_of(offset), bytes), expected);
+        for batch in (1..500).map(Position) {
+            let mut pieces = Vec::new();
+            for _ in 0..random.usize(1..4) {
+                let piece: Arc<[u8]> = (0..random.usize(1..40)).map(|_| random.u8(..)).collect();
+                all.extend((0..piece.len()).map(|index| (batch, piece[index..].to_vec())));
+                ring.push(batch, piece.clone());
+                pieces.push(piece);
+                let limit =
+                    ring.overflow().unwrap_or(if batch.0 % 50 == 0 { ring.end() } else { ring.start() });
+                ring.drop_before(limit, batch);
+                assert!(ring.start() <= limit);
             }
-            assert!(ring.pieces.iter().chain(&ring.spares).map(Vec::capacity).sum::<usize>() < 256 + 3 * 40);
+            assert_eq!(ring.pieces_of(batch), pieces);
+            let start = ring.start().at as usize;
+            assert!(start == 0 || all[start - 1].0 < all[start].0);
+            for (at, (batch, bytes)) in all.iter().enumerate().skip(start) {
+                assert_eq!(ring.read(Offset::new(at as u64)), (*batch, &bytes[..]));
+            }
+            assert!(all.len() - start < 256 + 3 * 40);
         }
     }
 }

@@ -82,7 +82,7 @@ impl FinishedEntry {
     }
 
     pub fn effect(&self, journal: &Journal) -> Effect {
-        match (&journal.recall_fact(self.voted_at), &journal.recall_fact(self.applied_at)) {
+        match (&journal.recall(self.voted_at).1, &journal.recall(self.applied_at).1) {
             (Fact::Voted(share, _), Fact::Evaluated(_, effect)) => effect.in_full(share),
             _ => unreachable!("a brief record refers to its vote and its effect"),
         }

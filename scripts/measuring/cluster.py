@@ -202,6 +202,8 @@ class Shape(NamedTuple):
     zones: int = 3
     # The size of a capped disk for each node, or 0 for one shared disk.
     disk_bytes: int = 0
+    # Further arguments of `tessera dev`, which come last.
+    arguments: tuple[str, ...] = ()
 
 
 class Cluster:
@@ -212,7 +214,7 @@ class Cluster:
         self.nodes, self.loads = [], []
         command = [*pinned(shape.server_cores), options.tessera, "dev", "--dir", self.listing.parent]
         command += [f"--nodes={shape.nodes}", f"--ranges={shape.ranges}", f"--base-port={options.base_port}"]
-        command += [f"--zones={shape.zones}"] + (["--pin"] if options.pin else [])
+        command += [f"--zones={shape.zones}"] + (["--pin"] if options.pin else []) + list(shape.arguments)
         with ExitStack() as disks, (self.folder / "log").open("w") as log:
             # The shim must be told where the anchors are, since it spares them.
             anchors = tempfile.TemporaryDirectory(prefix="tessera-anchors-", dir="/dev/shm")

@@ -18,6 +18,7 @@ SHORT_NAMES = {
     "reads_per_second": "per_s",
     "p50_ms": "p50",
     "p99_ms": "p99",
+    "first_minute_p99_ms": "first_minute_p99",
     "last_minute_p99_ms": "last_minute_p99",
     "longest_stall_ms": "stall",
     "max_ms": "longest_wait",

@@ -3,6 +3,7 @@
 import math
 import os
 import shutil
+import tempfile
 import time
 from argparse import Namespace
 from collections import Counter
@@ -13,7 +14,7 @@ from itertools import pairwise
 
 from . import Failure, disks, others, scenarios, wait_until
 from .autopilot import merging, repair
-from .cluster import Clusters, Node
+from .cluster import USUAL_NODES, Clusters, Node
 from .load import Load
 from .moves import figures_with_moves
 
@@ -32,6 +33,8 @@ SLOW_DISK_MS = 40
 FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
 # A little more than a transfer and an account leave on three replicas, and how much of the free disk they may fill.
 KEPT_TRANSFER_BYTES, KEPT_ACCOUNT_BYTES, DISK_SHARE = 1500, 100, 0.7
+# A node's quota is so many times what it keeps.
+QUOTA_RATIO, QUOTA_BYTES_MIN = 2, 1 << 30
 
 
 def row(function):
@@ -88,19 +91,27 @@ def few_ranges(clusters: Clusters, options: Namespace, clients: int | None) -> d
 
 @row
 def long_run(clusters: Clusters, options: Namespace, rate: int | None) -> dict[str, object]:
-    """statements, for ten times --seconds or as long as the disk allows"""
-    cluster, rate = clusters.get(), rate or options.peak
-    room = DISK_SHARE * shutil.disk_usage(cluster.folder).free - KEPT_ACCOUNT_BYTES * options.accounts
-    seconds = min(10 * options.seconds, int(room / KEPT_TRANSFER_BYTES / rate))
-    if seconds < 10:
-        raise Failure(f"the disk of {cluster.folder} is too full; set TMPDIR to a folder with more room")
-    load = Load(cluster, rate=rate, seconds=seconds, statements_per_second=1000)
-    began, written_before, resident = load.elapsed(), sum(map(Node.written_bytes, cluster.nodes), Counter()), []
+    """statements for ten times --seconds, with ledger rows kept for twice that and a retention of three times"""
+    seconds, keep_for, retention = (times * options.seconds for times in (10, 2, 3))
+    room = DISK_SHARE * shutil.disk_usage(tempfile.gettempdir()).free - KEPT_ACCOUNT_BYTES * options.accounts
+    # The quota makes the buffers small, so that compaction is in balance within the run.
+    quota_per_rate = QUOTA_RATIO * KEPT_TRANSFER_BYTES * (keep_for + retention)
+    rate = rate or min(options.peak, int(room / quota_per_rate))
+    if rate < 100:
+        raise Failure("the disk is too full; set TMPDIR to a folder with more room")
+    all_bytes = rate * quota_per_rate + KEPT_ACCOUNT_BYTES * options.accounts
+    quota = max(QUOTA_BYTES_MIN, all_bytes // (options.nodes or USUAL_NODES))
+    cluster = clusters.get(arguments=(f"--retention={retention}s", "--", f"--disk-quota={quota}"))
+    statements = min(1000, rate // 10)
+    load = Load(cluster, rate=rate, seconds=seconds, statements_per_second=statements, keep_for=f"{keep_for}s")
+    began, written_before = load.elapsed(), sum(map(Node.written_bytes, cluster.nodes), Counter())
+    resident, stored = [], []
     for tenth in range(1, 11):
         load.sleep_until(seconds * tenth / 10)
         resident.append(max(map(Node.resident_mib, cluster.nodes)))
+        stored.append(sum(node.disk_mib("") for node in cluster.nodes))
     written = sum(map(Node.written_bytes, cluster.nodes), Counter()) - written_before
-    figures = load.figures() | {"run_s": seconds, "mib_by_tenth": resident}
+    figures = load.figures() | {"run_s": seconds, "mib_by_tenth": resident, "disk_mib_by_tenth": stored}
     commits = load.between(began, seconds)[0] * (seconds - began)
     clusters.stop()
     each = {part: round(count / max(1, commits)) for part, count in written.items()}

@@ -4256,15 +4256,16 @@ func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type LoadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Source        uint64                 `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
-	At            uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	Horizon       uint64                 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Development   bool                   `protobuf:"varint,5,opt,name=development,proto3" json:"development,omitempty"`
-	Ranges        []*RangeToLoad         `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Url            string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Source         uint64                 `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
+	At             uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Horizon        uint64                 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Development    bool                   `protobuf:"varint,5,opt,name=development,proto3" json:"development,omitempty"`
+	Ranges         []*RangeToLoad         `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -4337,6 +4338,13 @@ func (x *LoadRequest) GetRanges() []*RangeToLoad {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *LoadRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type RangeToLoad struct {
@@ -7010,14 +7018,15 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x10WriteBaseRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"\x13\n" +
-	"\x11WriteBaseResponse\"\xb4\x01\n" +
+	"\x11WriteBaseResponse\"\xdd\x01\n" +
 	"\vLoadRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12 \n" +
 	"\vdevelopment\x18\x05 \x01(\bR\vdevelopment\x12/\n" +
-	"\x06ranges\x18\x06 \x03(\v2\x17.tessera.v1.RangeToLoadR\x06ranges\"k\n" +
+	"\x06ranges\x18\x06 \x03(\v2\x17.tessera.v1.RangeToLoadR\x06ranges\x12'\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"k\n" +
 	"\vRangeToLoad\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +

@@ -8,6 +8,7 @@
 
 A batch's rows and its cursor are one PostgreSQL transaction, so a follower can be killed at any moment, or run twice.
 With one part, the view `tessera_rows` is always a state that Tessera's transactions left. With several, it is once they have caught up.
+A row with a lifetime stays here after it has gone from Tessera.
 To begin again from a newer export, stop the followers and load it.
 """
 
@@ -88,6 +89,9 @@ class Export:
                 version = bytes.fromhex(line["version"])
                 digest = sha256(len(key).to_bytes(4, "big") + key + version + value).digest()
                 rows, unexplained_hash = rows + 1, unexplained_hash + int.from_bytes(digest[:16], "big")
+                if expires := line.get("expires_unix_ms"):
+                    digest = sha256(len(key).to_bytes(4, "big") + key + expires.to_bytes(8, "big")).digest()
+                    unexplained_hash += int.from_bytes(digest[:16], "big")
                 yield key, value, version
             elif header := line.get("export"):
                 headers += 1

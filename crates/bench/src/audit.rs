@@ -35,6 +35,8 @@ pub struct Scope {
     pub accounts: Accounts,
     /// Those of every run so far. Other keys are someone else's.
     pub sets: Vec<Accounts>,
+    /// No run has given its rows a lifetime.
+    pub has_whole_ledgers: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -146,7 +148,7 @@ impl<'a> Auditor<'a> {
         if balance < 0 {
             self.findings.problem(format!("{number} is negative: {balance}"));
         }
-        if i128::from(balance) != by_ledger {
+        if self.scope.has_whole_ledgers && i128::from(balance) != by_ledger {
             self.findings.problem(format!("{number} holds {balance}, and its ledger says {by_ledger}"));
         }
     }

@@ -22,6 +22,8 @@ use crate::team::Team;
 
 /// Exists once balances may differ from what they opened with.
 pub const TRANSFERRED: &str = "bench/transferred";
+/// Exists once ledger rows may have gone, so that balances no longer agree with their ledgers.
+pub const AGED: &str = "bench/aged";
 /// Followed by the size of the set.
 const OPEN_SETS: &str = "bench/accounts/";
 /// Followed by the size of the set, the batch's first index and the index after its last, with slashes between.

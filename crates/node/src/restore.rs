@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::Scope;
 
 use parking_lot::Mutex;
-use tessera_map::Restored;
+use tessera_map::{ClusterVersion, Restored};
 use tessera_model::{CopyId, Span};
 use tessera_protocol::Node;
 use tessera_protocol::backup::FirstCopy;
@@ -28,6 +28,8 @@ pub struct LoadOrder {
     pub admin: Option<String>,
     pub cut: Restored,
     pub ranges: Vec<RangeToLoad>,
+    /// That at which the cluster will begin.
+    pub version: ClusterVersion,
 }
 
 #[derive(PartialEq)]
@@ -68,6 +70,8 @@ pub enum LoadError {
     Store(#[from] tessera_store::Error),
     #[error("a plan has rows of another range")]
     WrongPlan,
+    #[error("some rows have lifetimes, which need cluster version 10; restore without --cluster-version")]
+    HasLifetimes,
     #[error(transparent)]
     Node(#[from] Error),
     #[error("it was given another order")]

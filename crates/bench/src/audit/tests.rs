@@ -57,7 +57,7 @@ impl Bank {
 
     /// In three slices, as three parts would.
     fn audit(&self) -> Vec<String> {
-        let scope = Scope { run: RUN, accounts: ACCOUNTS, sets: vec![ACCOUNTS] };
+        let scope = Scope { run: RUN, accounts: ACCOUNTS, sets: vec![ACCOUNTS], has_whole_ledgers: true };
         let mut findings = Findings::default();
         for numbers in Part::all(3).map(|part| part.share(NUMBERS)) {
             let mut auditor = Auditor::new(&scope, numbers.clone());

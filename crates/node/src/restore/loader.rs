@@ -147,6 +147,8 @@ impl<'a> Loader<'a> {
                 return Ok(copy.seal()?);
             } else if !rows.iter().all(|(cell, _)| range.span.contains(cell.key())) {
                 return Err(LoadError::WrongPlan);
+            } else if !load.order.version.has_lifetimes() && rows.iter().any(|(_, row)| row.expiry.is_set()) {
+                return Err(LoadError::HasLifetimes);
             }
             if allowed_bytes < bytes {
                 allowed_bytes =

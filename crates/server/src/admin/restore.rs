@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use prost::Message;
 use tessera_api::{Invalid, pb};
-use tessera_map::Restored;
+use tessera_map::{ClusterVersion, Restored};
 use tessera_model::{ClusterId, CopyId, Key, Span, Timestamp};
 use tessera_node::{Handle, LoadOrder, LoadStatus, RangeToLoad};
 use tonic::Status;
@@ -47,7 +47,7 @@ pub async fn load(
 }
 
 fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
-    let pb::LoadRequest { url, source, at, horizon, development: _, ranges } = request;
+    let pb::LoadRequest { url, source, at, horizon, development: _, ranges, cluster_version } = request;
     let (mut covered, mut copies) = (Span::data().start, BTreeSet::new());
     let range = |pb::RangeToLoad { start, end, plan, fingerprint }| {
         let span = Span { start: Key::new(start), end: Key::new(end) };
@@ -61,5 +61,6 @@ fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, I
         Invalid::new("ranges", "must be in order and apart, each with a plan and a fingerprint of its own")
     })?;
     let cut = Restored { source: ClusterId(source), at: Timestamp(at), horizon: Timestamp(horizon) };
-    Ok(LoadOrder { url, admin, cut, ranges })
+    let version = ClusterVersion::numbered(cluster_version).unwrap_or(ClusterVersion::NEWEST);
+    Ok(LoadOrder { url, admin, cut, ranges, version })
 }

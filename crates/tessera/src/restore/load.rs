@@ -78,6 +78,7 @@ fn requests(url: &str, map: &Map, cut: Restored, plans: &[Planned]) -> Vec<pb::L
         horizon: cut.horizon.0,
         development: map.settings().development,
         ranges: ranges_of(node).collect(),
+        cluster_version: map.version().number(),
     };
     map.members().map(|member| request(member.id)).collect()
 }

@@ -1,7 +1,9 @@
 //! A row with a lifetime is never gone early, and never comes back (L1 to L5). The reference model judges every answer.
 
-use tessera_model::{Answer, Guard, Key, Lifetime, Operation, Scan, Span, Test, Timestamp, Value, Verdict};
-use tessera_sim::Fault;
+use tessera_model::{
+    Answer, Failure, Guard, Key, Lifetime, Operation, Scan, Span, Test, Timestamp, Value, Verdict,
+};
+use tessera_sim::{Fault, Versions};
 
 use super::*;
 
@@ -64,7 +66,7 @@ fn keep_busy(cluster: &mut Script, length: Duration) {
 }
 
 #[test]
-fn a_row_goes_soon_after_its_lifetime_and_then_leaves_every_store() {
+fn a_row_goes_soon_after_its_lifetime_and_then_leaves_every_store_of_its_idle_range() {
     let mut cluster = ageing(&[&[1, 2, 3]]);
     let began = cluster.true_time();
     let expiry = put(&mut cluster, "k0", Lifetime::For(1000));
@@ -76,7 +78,7 @@ fn a_row_goes_soon_after_its_lifetime_and_then_leaves_every_store() {
     let scan = Scan { span: Span::of_prefix(b"k0"), limit: 50, reverse: false };
     let call = cluster.write(4, vec![], vec![Operation::Delete(Key::new("k0.other")), Operation::Scan(scan)]);
     assert_eq!(verdict(&mut cluster, call), Verdict::Committed);
-    keep_busy(&mut cluster, RETENTION * 6);
+    cluster.run_for(RETENTION * 3);
     assert_eq!([1, 2, 3].map(|machine| cluster.stored_value(machine, "k0")), [None, None, None]);
     cluster.finish();
 }
@@ -193,4 +195,16 @@ fn a_copy_does_not_take_a_row_that_has_gone_for_a_lost_one() {
     cluster.run_for(FORGETTING);
     cluster.start(3);
     cluster.finish();
+}
+
+#[test]
+fn lifetimes_are_refused_until_the_upgrade_is_finalized() {
+    let mut cluster =
+        Script::with(Plan { versions: Versions::LastTwo, tallies: true, ..plan(&[&[1, 2, 3]]) });
+    let call = cluster.write(
+        1,
+        vec![],
+        vec![Operation::TimedPut(Key::new("k0"), Value::new("7"), Lifetime::For(9))],
+    );
+    assert_eq!(cluster.await_reply(call), Err(Failure::NoLifetimes));
 }

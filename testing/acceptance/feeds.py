@@ -58,6 +58,7 @@ def any_transaction(lot: random.Random) -> Transaction:
             transfer.put(own, lot.randbytes(lot.randrange(3))),
             Transaction().put(own, "").add(payee, 1).append(hold, "x"),
             Transaction().add(payer, -1).delete(hold),
+            Transaction().put(own, "x", keep_for=3600),
         ]
     )
 

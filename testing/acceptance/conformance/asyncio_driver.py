@@ -6,7 +6,20 @@ import os
 import sys
 from itertools import chain
 
-from python_driver import PLAIN, begin, checked, compare, describe, feed, keeping, kept, look, payment, show, tell
+from python_driver import (
+    PLAIN,
+    begin,
+    checked,
+    compare,
+    describe,
+    feed,
+    keeping,
+    kept,
+    look,
+    payment,
+    show,
+    tell,
+)
 from tessera import AsyncClient, AsyncReads, Error, NotApplied, Outcome, Transaction
 
 

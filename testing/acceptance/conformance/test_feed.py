@@ -81,7 +81,9 @@ def spell(transactions: list[Any], *prefixes: bytes) -> list[str]:
         home = b64decode(it["id"]["home_key"])
         id = f"{home.hex()}/{it['id']['uuid']}" if home.startswith(prefixes) else "-"
         writes = [
-            key.hex() + ("" if write["value"] is None else f"={b64decode(write['value']).hex()}")
+            key.hex()
+            + ("" if write["value"] is None else f"={b64decode(write['value']).hex()}")
+            + (f"@{write['expires_unix_ms']}" if "expires_unix_ms" in write else "")
             for write in it["writes"]
             if (key := b64decode(write["key"])).startswith(prefixes)
         ]

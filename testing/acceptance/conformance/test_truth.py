@@ -114,6 +114,14 @@ def test_a_repeated_call_is_a_replay_whether_or_not_it_reads(scene: Scene, verbs
     assert list(map(scene.ask, verbs.split())) == ["committed"] * 2 and scene.marks() == b"x"
 
 
+def test_a_put_gives_its_row_a_lifetime(scene: Scene) -> None:
+    assert scene.ask("keep") == "committed"
+    entry = scene.direct.get(scene.counter)
+    assert (
+        entry and entry.value == b"x" and 3_600_000 < (entry.expires_unix_ms or 0) - entry.unix_ms < 7_200_000
+    )
+
+
 def test_copies_of_a_transaction_go_their_own_ways(scene: Scene) -> None:
     assert (scene.ask("pay-from-copy"), scene.marks()) == ("committed", b"x")
 

@@ -98,10 +98,7 @@ def read_receipt(id: RequestId | None, response: pb.TransactResponse) -> Receipt
     outcome = read_outcome(response.outcome)
     if outcome is None:
         return None
-    results = tuple(
-        OperationResult(tuple(map(read_entry, it.entries)), it.more)
-        for it in response.results
-    )
+    results = tuple(OperationResult(tuple(map(read_entry, it.entries)), it.more) for it in response.results)
     return Receipt(
         outcome.verdict,
         outcome.failed_index,

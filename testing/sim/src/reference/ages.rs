@@ -1,4 +1,4 @@
-//! When rows go, written from the contract and promise 14, and not from the protocol's code.
+//! When rows go, written from the contract and promise 15, and not from the protocol's code.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Iterable, Iterator
-from os import PathLike
 from datetime import timedelta
+from os import PathLike
 from typing import Self
 
 from ._call import Call

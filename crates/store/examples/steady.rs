@@ -21,8 +21,8 @@ use clap::Parser;
 use fastrand::Rng;
 use rustix::time::ClockId;
 use tessera_budget::Work;
-use tessera_model::{Cell, Span};
-use tessera_protocol::disk::{Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_model::{Cell, Expiry, Span};
+use tessera_protocol::disk::{Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Write, Writes};
 use tessera_store::{Options, Store, bytes_under};
 
 use crate::clocks::{cpu_time, io_count, spread, timed};
@@ -60,6 +60,9 @@ struct Args {
     /// Delete each ledger row as its outcome expires
     #[arg(long)]
     deletes: bool,
+    /// Give each ledger row a lifetime instead, so that it may be dropped at the same time
+    #[arg(long, conflicts_with = "deletes")]
+    lifetimes: bool,
     /// Begin the tiers in an open store, as a node does until it is first restarted
     #[arg(long)]
     first_start: bool,
@@ -123,6 +126,16 @@ fn main() {
     prove_all(&store);
 }
 
+/// A transfer's ledger rows come after the three cells that it loads. They go at once, and so stay for one retention.
+fn with_lifetimes(transfer: &Writes) -> Writes {
+    let mut timed = Writes::default();
+    for (index, write) in transfer.iter().enumerate() {
+        let expiry = Expiry::from_unix_ms(if index < 3 { 0 } else { write.version.at.0 / 1_000_000 });
+        timed.append(&Write { expiry, ..write }.into());
+    }
+    timed
+}
+
 impl Run<'_> {
     fn grow(mut self, folder: &Path) {
         let _urgency = [Work::Flush, Work::Compaction, Work::Freeing].map(|it| self.store.budget().urge(it));
@@ -168,7 +181,10 @@ impl Run<'_> {
     }
 
     fn take_turn(&mut self, turn: u64) {
-        let (transfers, store) = (draw(self.accounts, turn), &self.store);
+        let (mut transfers, store) = (draw(self.accounts, turn), &self.store);
+        if self.args.lifetimes {
+            transfers.iter_mut().for_each(|writes| *writes = with_lifetimes(writes));
+        }
         let cells = transfers.iter().flat_map(|writes| writes.iter().take(3));
         let mut loads = (0..).map(ReadId).zip(cells.map(|write| write.cell.to_cell())).collect();
         timed(&mut self.totals.loads, || {

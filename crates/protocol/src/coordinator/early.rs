@@ -12,9 +12,9 @@ use crate::format::voice::Voice;
 use crate::replica::Replicas;
 
 pub(super) struct EarlyPart {
-    pub from: NodeId,
-    pub share: ShareId,
-    pub found: (Timestamp, Part, Results),
+    from: NodeId,
+    share: ShareId,
+    found: (Timestamp, Part, Results),
 }
 
 impl Attempt {
@@ -27,6 +27,20 @@ impl Attempt {
 }
 
 impl Coordinator {
+    pub fn on_early_part(
+        &mut self,
+        context: &mut Context,
+        replicas: Option<&Replicas>,
+        from: NodeId,
+        share: ShareId,
+        found: (Timestamp, Part, Results),
+    ) {
+        let Some(&id) = self.by_attempt.get(&share.attempt) else { return };
+        let attempt = self.calls[id].attempt.as_deref_mut().expect("an indexed call has its attempt");
+        attempt.early_parts.push(EarlyPart { from, share, found });
+        self.use_early_parts(context, replicas, id);
+    }
+
     /// Does nothing before the decision. The attempt may have ended afterwards.
     pub(super) fn use_early_parts(&mut self, context: &mut Context, replicas: Option<&Replicas>, id: CallId) {
         let attempt = self.calls[id].attempt.as_deref_mut().expect("an indexed call has its attempt");

@@ -74,6 +74,11 @@ impl Witnesses {
         electorate.quorum(has_witnessed)
     }
 
+    /// Those that have witnessed a later timestamp.
+    pub fn above(&self, at: Timestamp) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(move |&&Witness(_, witnessed)| witnessed > at).map(|witness| witness.0)
+    }
+
     pub fn include(&self, node: NodeId) -> bool {
         self.0.iter().any(|witness| witness.0 == node)
     }

@@ -19,21 +19,43 @@ use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
 use crate::replica::records::Work;
 
+impl Execution {
+    pub fn owes_early_part(&self) -> bool {
+        matches!(self.forecast, Forecast::OwedAtId | Forecast::OwedAtProposal)
+    }
+}
+
+impl Work {
+    /// Whether an early part is owed, and has a certificate for the highest timestamp that the replica has `witnessed`.
+    /// It would be of no use if the other of the pair has witnessed a higher one.
+    #[inline]
+    pub fn is_certified_early(&self, group: &Group, id: ShareId, witnessed: Timestamp) -> bool {
+        let Execution { forecast, early_pair, .. } = self.execution;
+        (forecast == Forecast::OwedAtProposal
+            || forecast == Forecast::OwedAtId && witnessed == id.attempt.time)
+            && {
+                let electorate = group.electorate(id.generation);
+                self.witnesses.certify(electorate, witnessed)
+                    && self
+                        .witnesses
+                        .above(witnessed)
+                        .all(|node| (electorate.seat(node) & early_pair).is_empty())
+            }
+    }
+}
+
 impl Executor {
-    /// `at` is the highest timestamp that the replica has witnessed for the attempt, which is undecided here.
+    /// The attempt is undecided here, and certified at this time.
     pub(super) fn give_early_part(
         &mut self,
         context: &mut Context,
         (group, floors): (&Group, &FloorTracker),
         share: &Share,
-        work: &mut Work,
+        execution: &mut Execution,
         at: Timestamp,
     ) {
-        let (id, execution) = (share.id, &mut work.execution);
-        let Some(place) = execution.place else { return };
-        if !work.witnesses.certify(group.electorate(id.generation), at)
-            || floors.awaits_handover(group, Some(id.generation))
-        {
+        let (id, Some(place)) = (share.id, execution.place) else { return };
+        if floors.awaits_handover(group, Some(id.generation)) {
             return;
         }
         let (footprint, coordinator) = (&execution.footprint, id.attempt.coordinator);
@@ -79,10 +101,5 @@ impl Executor {
             self.note_evaluation(context, share, execution, (at, &evaluation), check);
             execution.stage = Stage::Evaluated(evaluation, None);
         }
-    }
-
-    pub fn owe_early_part(&mut self, id: ShareId, execution: &mut Execution) {
-        execution.forecast = Forecast::OwedEarly;
-        self.wake(id);
     }
 }

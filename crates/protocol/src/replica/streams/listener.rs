@@ -6,7 +6,7 @@ use super::{FETCHES_FEW, State, Streams};
 use crate::context::Context;
 use crate::format::attempt::ShareId;
 use crate::format::message::{Message, Notice, ToRange, ToShare};
-use crate::replica::executor::{Executor, Forecast};
+use crate::replica::executor::Executor;
 use crate::replica::floors::FloorTracker;
 use crate::replica::group::Group;
 use crate::replica::records::Records;
@@ -66,10 +66,10 @@ impl Listener<'_> {
         if voted && record.lacks_body() {
             return false;
         }
-        let is_decided = record.decision.is_some();
+        let (is_decided, witnessed) = (record.decision.is_some(), record.votes.witnessed());
         let Some(work) = record.work_mut() else { return true };
         work.witnesses.add(from, at);
-        if (is_decided || work.execution.forecast == Forecast::OwedEarly) && work.execution.is_queued() {
+        if (is_decided || work.is_certified_early(self.group, id, witnessed)) && work.execution.is_queued() {
             Executor::warm(context, record);
             self.executor.wake(id);
         }

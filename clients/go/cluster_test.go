@@ -55,6 +55,7 @@ func TestClusterGuardsAndOperations(t *testing.T) {
 		guarded().IfExists("g/gone"), guarded().IfAbsent("g/n"), guarded().IfEquals("g/n", nil),
 		guarded().IfAtLeast("g/n", 11), guarded().IfAtMost("g/n", 9), guarded().IfVersion("g/n", ""),
 		guarded().IfBefore(time.Now().Add(-time.Hour)), guarded().IfBefore(time.Time{}),
+		guarded().IfStampedBefore(time.Now().Add(-time.Hour)),
 	} {
 		receipt := must(client.Transact(ctx, failing))
 		expect(t, fmt.Sprint(receipt.Verdict, " ", receipt.FailedIndex), "GUARD_FAILED 9")

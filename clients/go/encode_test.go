@@ -16,7 +16,8 @@ func TestEveryFieldIsEncodedAsTheContractSays(t *testing.T) {
 	sealed := must(NewTransaction().WithID(RequestID{"home", [16]byte([]byte("0123456789abcdef"))}).
 		IfExists("a").IfAbsent("b").IfEquals("c", nil).IfAtLeast("d", -1<<63).IfAtMost("e", 0).
 		Get("f").Scan(Scan{"", "g", 0, true}).Put("h", []byte(long)).Delete(long).Add("i", -300).AddQuietly("j", 1).
-		Append("k", []byte("l")).IfVersion("m", "n").Premise("o", "").IfBefore(time.UnixMilli(1 << 40)).seal())
+		Append("k", []byte("l")).IfVersion("m", "n").Premise("o", "").IfBefore(time.UnixMilli(1 << 40)).
+		IfStampedBefore(time.UnixMilli(7)).seal())
 	var got, want pb.RequestBatch
 	encoded := appendTagged(nil, &sending{request: &sealed, tag: 1 << 50, deadline: now.Add(2*time.Second + 1)}, now)
 	encoded = appendTagged(encoded, &sending{request: &request{}, deadline: now.Add(-time.Hour), asksOnlyIfAlive: true}, now)
@@ -27,7 +28,8 @@ func TestEveryFieldIsEncodedAsTheContractSays(t *testing.T) {
 			guards: [
 				{ key: "a" exists: true }, { key: "b" exists: false }, { key: "c" equals: "" },
 				{ key: "d" at_least: -9223372036854775808 }, { key: "e" at_most: 0 },
-				{ key: "m" version: "n" }, { key: "o" premise: "" }, { before_unix_ms: 0x10000000000 }
+				{ key: "m" version: "n" }, { key: "o" premise: "" }, { before_unix_ms: 0x10000000000 },
+				{ stamped_before_unix_ms: 7 }
 			]
 			operations: [
 				{ get { key: "f" } }, { scan { end: "g" limit: 1000 reverse: true } },

@@ -90,6 +90,13 @@ func (t *Transaction) IfBefore(moment time.Time) *Transaction {
 	return t.guard("", integer(8, uint64(max(0, moment.UnixMilli()))))
 }
 
+// IfStampedBefore is [Transaction.IfBefore] without its round trip to other clocks. A node whose clock
+// is behind can thus commit a late request, under a timestamp that is early enough. That suits a
+// ledger's rows, but not a hold that expires.
+func (t *Transaction) IfStampedBefore(moment time.Time) *Transaction {
+	return t.guard("", integer(9, uint64(max(0, moment.UnixMilli()))))
+}
+
 // Premise is the test of [Transaction.IfVersion], for a key from which the rest was worked out. If it
 // fails, the call's error wraps [ErrStale] and the id gets no outcome, so another try may use it.
 // [Client.ReadThenWrite] does all of this.

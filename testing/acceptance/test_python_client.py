@@ -300,6 +300,9 @@ def test_a_write_has_one_version_however_it_is_asked_for(three: Cluster, client:
     for rest in Transaction(), Transaction().get("a"), Transaction().put("a", "1"):
         late = client.transact(rest.if_before(2**64 - 1).if_before(entry.unix_ms - 60_000))
         assert (late.verdict, late.failed_index, late.version) == (Verdict.GUARD_FAILED, 1, b"")
+    bounds = entry.unix_ms, 2**64 - 1
+    stamped = [client.transact(Transaction().if_stamped_before(bound).put("a", "1")) for bound in bounds]
+    assert [receipt.verdict for receipt in stamped] == [Verdict.GUARD_FAILED, Verdict.COMMITTED]
 
 
 def test_an_id_is_restored_from_what_a_database_returns() -> None:

@@ -203,6 +203,7 @@ type Guard struct {
 	//	*Guard_Version
 	//	*Guard_Premise
 	//	*Guard_BeforeUnixMs
+	//	*Guard_StampedBeforeUnixMs
 	Test          isGuard_Test `protobuf_oneof:"test"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +316,15 @@ func (x *Guard) GetBeforeUnixMs() uint64 {
 	return 0
 }
 
+func (x *Guard) GetStampedBeforeUnixMs() uint64 {
+	if x != nil {
+		if x, ok := x.Test.(*Guard_StampedBeforeUnixMs); ok {
+			return x.StampedBeforeUnixMs
+		}
+	}
+	return 0
+}
+
 type isGuard_Test interface {
 	isGuard_Test()
 }
@@ -347,6 +357,10 @@ type Guard_BeforeUnixMs struct {
 	BeforeUnixMs uint64 `protobuf:"varint,8,opt,name=before_unix_ms,json=beforeUnixMs,proto3,oneof"`
 }
 
+type Guard_StampedBeforeUnixMs struct {
+	StampedBeforeUnixMs uint64 `protobuf:"varint,9,opt,name=stamped_before_unix_ms,json=stampedBeforeUnixMs,proto3,oneof"`
+}
+
 func (*Guard_Exists) isGuard_Test() {}
 
 func (*Guard_Equals) isGuard_Test() {}
@@ -360,6 +374,8 @@ func (*Guard_Version) isGuard_Test() {}
 func (*Guard_Premise) isGuard_Test() {}
 
 func (*Guard_BeforeUnixMs) isGuard_Test() {}
+
+func (*Guard_StampedBeforeUnixMs) isGuard_Test() {}
 
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2181,7 +2197,7 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\x06guards\x18\x02 \x03(\v2\x11.tessera.v1.GuardR\x06guards\x125\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x15.tessera.v1.OperationR\n" +
-	"operations\"\xed\x01\n" +
+	"operations\"\xa4\x02\n" +
 	"\x05Guard\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\x06exists\x18\x02 \x01(\bH\x00R\x06exists\x12\x18\n" +
@@ -2190,7 +2206,8 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\aat_most\x18\x05 \x01(\x12H\x00R\x06atMost\x12\x1a\n" +
 	"\aversion\x18\x06 \x01(\fH\x00R\aversion\x12\x1a\n" +
 	"\apremise\x18\a \x01(\fH\x00R\apremise\x12&\n" +
-	"\x0ebefore_unix_ms\x18\b \x01(\x04H\x00R\fbeforeUnixMsB\x06\n" +
+	"\x0ebefore_unix_ms\x18\b \x01(\x04H\x00R\fbeforeUnixMs\x125\n" +
+	"\x16stamped_before_unix_ms\x18\t \x01(\x04H\x00R\x13stampedBeforeUnixMsB\x06\n" +
 	"\x04test\"\xbb\x02\n" +
 	"\tOperation\x12#\n" +
 	"\x03get\x18\x01 \x01(\v2\x0f.tessera.v1.GetH\x00R\x03get\x12&\n" +
@@ -2441,6 +2458,7 @@ func file_tessera_v1_tessera_proto_init() {
 		(*Guard_Version)(nil),
 		(*Guard_Premise)(nil),
 		(*Guard_BeforeUnixMs)(nil),
+		(*Guard_StampedBeforeUnixMs)(nil),
 	}
 	file_tessera_v1_tessera_proto_msgTypes[3].OneofWrappers = []any{
 		(*Operation_Get)(nil),

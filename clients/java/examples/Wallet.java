@@ -154,7 +154,7 @@ public record Wallet(Client client, Duration timeout) {
     for (int tries = 0; tries < TRIES_MAX; tries++) {
       // A service saves the id with its order here, and after a crash calls settle with it.
       RequestId id = RequestId.inLedger(ledger(payer));
-      Transaction steps = new Transaction(id).ifBefore(id.time().plus(LATENESS_MAX));
+      Transaction steps = new Transaction(id).ifStampedBefore(id.time().plus(LATENESS_MAX));
       build.accept(new Payment(id, steps));
       Outcome outcome;
       try {

@@ -48,7 +48,7 @@ def now_ms() -> int:
 
 def begin(id: RequestId) -> Transaction:
     """Every payment's first guard."""
-    return Transaction(id).if_before(id.unix_ms + LATENESS_MAX_MS)
+    return Transaction(id).if_stamped_before(id.unix_ms + LATENESS_MAX_MS)
 
 
 def post(transaction: Transaction, id: RequestId, account: str, cents: int, memo: str) -> Transaction:

@@ -52,7 +52,7 @@ fn now_ms() -> Result<u64> {
 
 /// Every payment's first guard.
 fn begin(id: &RequestId) -> Transaction {
-    Transaction::new().id(id.clone()).if_before(id.unix_ms() + LATENESS_MAX_MS)
+    Transaction::new().id(id.clone()).if_stamped_before(id.unix_ms() + LATENESS_MAX_MS)
 }
 
 /// A balance never changes without a ledger row of its own.

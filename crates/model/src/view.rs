@@ -86,6 +86,7 @@ pub enum Action<'a> {
     Version(&'a [u8]),
     Premise(&'a [u8]),
     Before(u64),
+    StampedBefore(u64),
 
     Get,
     Scan { start: &'a [u8], end: &'a [u8], limit: u32, reverse: bool },
@@ -102,14 +103,15 @@ impl<'a> Action<'a> {
     pub fn is_guard(self) -> bool {
         use Action::*;
         match self {
-            Exists(_) | Equals(_) | AtLeast(_) | AtMost(_) | Version(_) | Premise(_) | Before(_) => true,
+            Exists(_) | Equals(_) | AtLeast(_) | AtMost(_) | Version(_) | Premise(_) => true,
+            Before(_) | StampedBefore(_) => true,
             Get | Scan { .. } | Put(_) | Delete | Add(_) | Append(_) | QuietAdd(_) | TimedPut(..) => false,
         }
     }
 
     #[inline]
     pub fn has_cell(self) -> bool {
-        !matches!(self, Self::Before(_) | Self::Scan { .. })
+        !matches!(self, Self::Before(_) | Self::StampedBefore(_) | Self::Scan { .. })
     }
 
     /// Whether what its keys held before matters.
@@ -140,6 +142,7 @@ impl<'a> From<&'a Test> for Action<'a> {
             Test::Version(version) => Self::Version(version),
             Test::Premise(version) => Self::Premise(version),
             Test::Before(unix_ms) => Self::Before(*unix_ms),
+            Test::StampedBefore(unix_ms) => Self::StampedBefore(*unix_ms),
         }
     }
 }
@@ -171,7 +174,7 @@ impl fmt::Debug for Action<'_> {
         let name: &str = self.into();
         match *self {
             Get | Delete => f.write_str(name),
-            Before(unix_ms) => write!(f, "{name}({unix_ms})"),
+            Before(unix_ms) | StampedBefore(unix_ms) => write!(f, "{name}({unix_ms})"),
             Exists(exists) => write!(f, "{name}({exists})"),
             AtLeast(number) | AtMost(number) | Add(number) | QuietAdd(number) => {
                 write!(f, "{name}({number})")

@@ -29,7 +29,7 @@ use crate::output::{escape, note, unescape};
 const TXN_HELP: &str = "\
 Steps:
   if KEY exists    if KEY = VALUE     if KEY >= NUMBER    if KEY version HEX
-  if KEY absent                       if KEY <= NUMBER    before UNIX_MS
+  if KEY absent                       if KEY <= NUMBER    [stamped-]before UNIX_MS
   get KEY          put KEY VALUE      add KEY NUMBER      scan START END LIMIT
   delete KEY       append KEY VALUE   quiet-add KEY NUMBER  put-for DURATION KEY VALUE
 
@@ -38,6 +38,7 @@ On standard input, a line that begins with # is a comment. None may follow a ste
 A space in a key, or at either end of a value, is written \\x20. Other white space in a key needs its bytes' escapes too.
 `add` prints the new value. `quiet-add` does not, and so need not wait for other quiet adds to a busy key.
 The guard `before` holds if the timestamp of the transaction is earlier than so many milliseconds after 1970.
+`stamped-before` is the same without a round trip to other clocks, so a node whose clock is behind can commit it late.
 `put-for` is `tessera put --keep-for`. An add or an append fails on a row that has a lifetime.
 With --json, a committed write also shows its version.
 

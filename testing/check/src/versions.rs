@@ -76,7 +76,9 @@ fn writes(run: &Run, key: &[u8]) -> bool {
 pub fn check_deadlines(run: &Run) -> Result<(), Anomaly> {
     let (earliest, latest) = run.version.map_or((Timestamp(0), Timestamp::MAX), |it| (it.at, it.at));
     for (index, guard) in (0..).zip(&run.transaction.guards) {
-        let Guard { test: Test::Before(deadline), .. } = *guard else { continue };
+        let Guard { test: Test::Before(deadline) | Test::StampedBefore(deadline), .. } = *guard else {
+            continue;
+        };
         let is_possible = match run.verdict {
             Some(Verdict::GuardFailed(failed)) if failed < index => true,
             Some(Verdict::GuardFailed(failed)) if failed == index => latest.0 / 1_000_000 >= deadline,

@@ -23,7 +23,7 @@ enum Type {
 use Type::*;
 
 const ID: Type = Message(&[Text, Uuid], 2);
-const GUARD: Type = Message(&[Text, Number, Text, Number, Number, Text, Text, Number], 2);
+const GUARD: Type = Message(&[Text, Number, Text, Number, Number, Text, Text, Number, Number], 2);
 const KEY: Type = Message(&[Text], 1);
 const PAIR: Type = Message(&[Text, Text], 2);
 const SCAN: Type = Message(&[Text, Text, Number, Number], 4);

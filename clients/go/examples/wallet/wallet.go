@@ -177,7 +177,7 @@ func (w wallet) run(ctx context.Context, payer string, build func(payment)) (boo
 	for tries, wait := 0, w.timeout; tries < triesMax; tries, wait = tries+1, timeout {
 		// A service saves the id with its order here, and after a crash calls settle with it.
 		id := tessera.NewLedgerID(ledger(payer))
-		p := payment{tessera.NewTransaction().WithID(id).IfBefore(id.Time().Add(latenessMax)), id}
+		p := payment{tessera.NewTransaction().WithID(id).IfStampedBefore(id.Time().Add(latenessMax)), id}
 		build(p)
 		bounded, cancel := context.WithTimeout(ctx, wait)
 		receipt, err := w.client.Transact(bounded, p.Transaction)

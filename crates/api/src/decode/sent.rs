@@ -12,7 +12,7 @@ use crate::limits::STEPS_MAX;
 
 pub const TRANSACTION: Names = Names("TransactRequest", &["id", "guards", "operations"]);
 const ID: Names = Names("RequestId", &["home_key", "uuid"]);
-const GUARD: Names = Names("Guard", &["key", "test", "test", "test", "test", "test", "test", "test"]);
+const GUARD: Names = Names("Guard", &["key", "test", "test", "test", "test", "test", "test", "test", "test"]);
 const OPERATION: Names = Names("Operation", &["kind"; KINDS.len()]);
 /// The members of `Operation.kind`, each with what it is when it has no fields.
 const KINDS: [(Names, Action); 7] = [
@@ -88,7 +88,8 @@ impl<'a> Step<'a> {
             5 => Action::AtMost(field.sint64()?),
             6 => Action::Version(field.bytes()?),
             7 => Action::Premise(field.bytes()?),
-            _ => Action::Before(field.uint64()?),
+            8 => Action::Before(field.uint64()?),
+            _ => Action::StampedBefore(field.uint64()?),
         });
         Ok(())
     }
@@ -149,6 +150,7 @@ impl Encode for Step<'_> {
             Version(version) => to.message(6, &version),
             Premise(version) => to.message(7, &version),
             Before(unix_ms) => to.head(8, Varint, unix_ms),
+            StampedBefore(unix_ms) => to.head(9, Varint, unix_ms),
             Get => to.message(1, &Fields([key, &[]], [0; 3])),
             Scan { start, end, limit, reverse } => {
                 to.message(2, &Fields([start, end], [0, limit.into(), reverse.into()]))

@@ -27,14 +27,8 @@ const GRACE: Duration = Duration::from_millis(100);
 pub(super) enum DeadlineCheck {
     Due,
     UnderWay,
-    /// It has no deadline, came in time, or will be stamped too late.
+    /// It has no deadline but for its timestamp, came in time, or will be stamped too late.
     Over,
-}
-
-impl DeadlineCheck {
-    pub fn of(request: &Body) -> Self {
-        if request.deadlines().next().is_some() { Self::Due } else { Self::Over }
-    }
 }
 
 #[derive(Default)]

@@ -52,6 +52,8 @@ mod traits {
     pub const TALLIES: u8 = 8;
     /// Since cluster version 8.
     pub const BUNDLE: u8 = 16;
+    /// Its deadlines only bound its timestamp. The coordinator takes this off, so it is never sent or stored.
+    pub const STAMPED: u8 = 128;
 
     /// Those that a step gives its body.
     #[inline]
@@ -184,6 +186,22 @@ impl Body {
 
     pub(crate) fn has_lifetimes(&self) -> bool {
         self.operations().any(|step| matches!(step.action, Action::TimedPut(..)))
+    }
+
+    /// Returns the request as replicas see it, and whether other clocks must show that it has come before its deadlines.
+    pub(crate) fn take_deadline_check(self) -> (Self, bool) {
+        if self.traits() & traits::STAMPED == 0 {
+            let has_deadlines = self.deadlines().next().is_some();
+            return (self, has_deadlines);
+        }
+        let traits = self.traits() & !traits::STAMPED;
+        (self.with_traits(traits), false)
+    }
+
+    fn with_traits(mut self, traits: u8) -> Self {
+        self.detach();
+        Arc::make_mut(&mut self.whole)[0] = traits;
+        self
     }
 
     pub fn has_scans(&self) -> bool {

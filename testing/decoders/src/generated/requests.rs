@@ -51,6 +51,15 @@ fn guard(guard: &pb::Guard) -> Result<Guard, Invalid> {
         Some(Sent::BeforeUnixMs(_)) => {
             return Err(Invalid::new("key", "is set, but before_unix_ms tests no key; leave it empty"));
         }
+        Some(Sent::StampedBeforeUnixMs(bound)) if guard.key.is_empty() => {
+            return Ok(Guard::stamped_before(*bound));
+        }
+        Some(Sent::StampedBeforeUnixMs(_)) => {
+            return Err(Invalid::new(
+                "key",
+                "is set, but stamped_before_unix_ms tests no key; leave it empty",
+            ));
+        }
         None => return Err(Invalid::new("test", "is missing; set one")),
     };
     Ok(Guard { key: checked_key("key", &guard.key)?, test })

@@ -56,6 +56,32 @@ fn restart_beside_its_zone(
     call
 }
 
+/// `deadline-beside-a-stamp`. No probe is answered, and replicas of either version judge the guard.
+#[test]
+fn only_a_bound_on_the_timestamp_asks_no_clock() {
+    for (versions, keys) in LAST_TWO.into_iter().flat_map(|it| [(it, &["k0"][..]), (it, &["k0", "k1"])]) {
+        let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
+        cluster.commit(7, &["k0", "k1"]);
+        let echoes = cluster
+            .discard_messages(|parcel, message| parcel.to.0 == 7 && matches!(message, Message::Echo(_)));
+        let now = cluster.true_time().0 / 1_000_000;
+        let (ahead, passed) = (Guard::stamped_before(now + 10_000), Guard::stamped_before(now - 1));
+        let guards = [vec![ahead.clone()], vec![passed], vec![ahead, Guard::before(now + 10_000)]];
+        let [timely, late, strict] = guards.map(|guards| {
+            let word = Value::new(format!("{},", cluster.true_time().0));
+            let appends = keys.iter().map(|key| Operation::Append(Key::new(key), word.clone()));
+            let call = cluster.write(7, guards, appends.collect());
+            cluster.run_for(ms(3));
+            call
+        });
+        assert_eq!([timely, late, strict].map(|call| cluster.reply(call).is_some()), [true, true, false]);
+        cluster.lift(echoes);
+        let verdicts = [timely, late, strict].map(|call| verdict(&mut cluster, call));
+        assert_eq!(verdicts, [Ok(Verdict::Committed), DECLINED, Ok(Verdict::Committed)]);
+        cluster.finish();
+    }
+}
+
 #[test]
 fn a_restarted_node_declines_a_late_capture() {
     let mut cluster = zoned();

@@ -142,6 +142,9 @@ fn nor_does_one_with_an_old_map() {
     assert!(is_found(&mut cluster, 5, "k0"));
     let unaware = cluster.hold(|parcel| parcel.to.0 == 5);
     cluster.run_until(|cluster| limit(cluster) >= expiry);
+    cluster.run_until(|cluster| {
+        cluster.node(OPERATOR).map().is_some_and(|map| map.epoch() == cluster.map().epoch())
+    });
     assert!(!is_found(&mut cluster, OPERATOR, "k0"));
     let read = cluster.get(5, &["k0", "k0.other"]);
     cluster.run_for(ms(5));

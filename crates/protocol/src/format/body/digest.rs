@@ -29,7 +29,7 @@ impl Digest {
             let (first, second, number): (&[u8], &[u8], _) = match action {
                 Premise(_) => return Self::ANY_TRY,
                 Get | Delete => (key, &[], 0),
-                Before(unix_ms) => (&[], &[], unix_ms.cast_signed()),
+                Before(unix_ms) | StampedBefore(unix_ms) => (&[], &[], unix_ms.cast_signed()),
                 Exists(exists) => (key, &[], exists.into()),
                 AtLeast(number) | AtMost(number) | Add(number) | QuietAdd(number) => (key, &[], number),
                 Equals(bytes) | Version(bytes) | Put(bytes) | Append(bytes) => (key, bytes, 0),

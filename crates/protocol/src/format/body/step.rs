@@ -22,7 +22,7 @@ pub(super) fn kind(action: Action) -> u8 {
         Action::AtMost(_) => 3,
         Action::Version(_) => 4,
         Action::Premise(_) => 5,
-        Action::Before(_) => BEFORE,
+        Action::Before(_) | Action::StampedBefore(_) => BEFORE,
         Action::Get => 16,
         Action::Scan { .. } => SCAN,
         Action::Put(_) => 18,
@@ -63,7 +63,7 @@ impl<'a> Step<'a> {
         self.cell.into_iter().for_each(|cell| put_number(buffer, cell.into()));
         match self.action {
             Get | Delete => {}
-            Before(unix_ms) => buffer.extend(unix_ms.to_le_bytes()),
+            Before(unix_ms) | StampedBefore(unix_ms) => buffer.extend(unix_ms.to_le_bytes()),
             Exists(exists) => buffer.push(exists.into()),
             AtLeast(number) | AtMost(number) | Add(number) | QuietAdd(number) => put_signed(buffer, number),
             Equals(bytes) | Version(bytes) | Premise(bytes) | Put(bytes) | Append(bytes) => {

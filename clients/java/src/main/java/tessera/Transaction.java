@@ -118,6 +118,16 @@ public final class Transaction {
     return this;
   }
 
+  /**
+   * As {@link #ifBefore}, without its round trip to other clocks. A node whose clock is behind can
+   * thus commit a late request, under a timestamp that is early enough. That suits a ledger's rows,
+   * but not a hold that expires.
+   */
+  public Transaction ifStampedBefore(Instant moment) {
+    steps.addGuards(Guard.newBuilder().setStampedBeforeUnixMs(Math.max(0, moment.toEpochMilli())));
+    return this;
+  }
+
   /** Reads a key. */
   public Transaction get(ByteString key) {
     return operation(key, Operation.newBuilder().setGet(Get.newBuilder().setKey(key)));

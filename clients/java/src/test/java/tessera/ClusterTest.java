@@ -70,6 +70,7 @@ class ClusterTest {
             .ifAtMost("g/a", 5)
             .ifVersion("g/a", version)
             .ifBefore(Instant.now().plusSeconds(600))
+            .ifStampedBefore(Instant.now().plusSeconds(600))
             .add("g/a", -7)
             .addQuietly("g/n", 1)
             .append("g/b", "x")

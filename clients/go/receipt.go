@@ -47,6 +47,10 @@ type Entry struct {
 	Expires time.Time
 }
 
+func entryOf(told *pb.Entry) Entry {
+	return Entry{string(told.Key), told.Value, Version(told.Version), expiry(told.ExpiresUnixMs)}
+}
+
 func expiry(unixMs uint64) time.Time {
 	if unixMs == 0 {
 		return time.Time{}
@@ -126,7 +130,7 @@ func readReceipt(id *RequestID, response *pb.TransactResponse) (Receipt, error) 
 	for i, result := range response.Results {
 		entries := make([]Entry, len(result.Entries))
 		for j, entry := range result.Entries {
-			entries[j] = Entry{string(entry.Key), entry.Value, Version(entry.Version), expiry(entry.ExpiresUnixMs)}
+			entries[j] = entryOf(entry)
 		}
 		receipt.Results[i] = Result{entries, result.More}
 	}

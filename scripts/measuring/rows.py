@@ -17,6 +17,7 @@ from .autopilot import merging, repair
 from .cluster import USUAL_NODES, Clusters, Node
 from .load import Load
 from .moves import figures_with_moves
+from .snapshots import trial_balance
 
 ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
@@ -197,6 +198,7 @@ def drain(clusters, options, rate):
 
 row(repair)
 row(merging)
+row(trial_balance)
 
 
 @row

@@ -11,6 +11,7 @@ pub mod limits;
 mod mark;
 mod reply;
 mod request;
+pub mod snapshot;
 mod text;
 pub mod top;
 

@@ -5,7 +5,7 @@
 //! run's tag and random bytes, with spaces between.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -20,21 +20,24 @@ const WEALTH: i64 = 1_000_000_000_000;
 const POOR_ONE_IN: u64 = 200;
 const PREFIX: &[u8] = b"acct/";
 /// Makes an account's number into a UUID.
-const LONG_TAIL: &[u8] = b"-0000-4000-8000-000000000000";
+pub const LONG_KEYS: KeyKind = KeyKind { name: "long-keys", tail: b"-0000-4000-8000-000000000000" };
+pub const SUFFIXED_KEYS: KeyKind = KeyKind { name: "suffixed-keys", tail: b"/balance" };
 
 /// It is not on the heap.
 pub type Key = SmallVec<[u8; 96]>;
 
-/// A process makes one run, so this is set once, before any key is made.
-static HAS_LONG_KEYS: AtomicBool = AtomicBool::new(false);
-
-pub fn use_long_keys() {
-    HAS_LONG_KEYS.store(true, Relaxed);
+/// Keys that have more than the digits. Accounts of another kind count as someone else's keys.
+pub struct KeyKind {
+    pub name: &'static str,
+    tail: &'static [u8],
 }
 
-/// What follows the digits in an account's key. Accounts of the other kind count as someone else's keys.
-pub fn tail() -> &'static [u8] {
-    if HAS_LONG_KEYS.load(Relaxed) { LONG_TAIL } else { b"" }
+/// A process makes one run, so this is set at most once, before any key is made.
+pub static KEY_KIND: OnceLock<KeyKind> = OnceLock::new();
+
+/// What follows the digits in an account's key.
+fn tail() -> &'static [u8] {
+    KEY_KIND.get().map_or(b"", |kind| kind.tail)
 }
 
 /// The digits in an account's key.

@@ -17,7 +17,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tessera_api::limits::STEPS_MAX;
 use tessera_client::{Client, Scan, Transaction, Verdict};
 
-use crate::accounts::{Accounts, Number, integer, tail};
+use crate::accounts::{Accounts, KEY_KIND, Number, integer};
 use crate::team::Team;
 
 /// Exists once balances may differ from what they opened with.
@@ -36,9 +36,9 @@ const BATCH_MAX: usize = (STEPS_MAX - 1) / 2;
 const AT_ONCE_PER_NODE: usize = 16;
 const AT_ONCE_MAX: usize = 512;
 
-/// Accounts with long keys have notes of their own.
+/// Accounts with another kind of key have notes of their own.
 fn for_these_keys(notes: &str) -> String {
-    if tail().is_empty() { notes.into() } else { notes.replacen("bench/", "bench/long-keys/", 1) }
+    KEY_KIND.get().map_or(notes.into(), |kind| notes.replacen("bench/", &format!("bench/{}/", kind.name), 1))
 }
 
 /// Returns every set of accounts that is now open.

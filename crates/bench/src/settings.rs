@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tessera_client::Options;
 
-use crate::accounts::{NUMBERS, use_long_keys};
+use crate::accounts::{KEY_KIND, LONG_KEYS, NUMBERS, SUFFIXED_KEYS};
 use crate::demand::Demand;
 use crate::part::Part;
 use crate::schedule::Schedule;
@@ -21,6 +21,9 @@ pub struct Settings {
     /// Give the accounts keys like acct/<uuid>. They are other accounts than those with short keys
     #[arg(long)]
     pub long_keys: bool,
+    /// Give the accounts keys that end in /balance, so that a snapshot can pick them. They too are other accounts
+    #[arg(long, conflicts_with = "long_keys")]
+    pub suffixed_keys: bool,
     /// Run on a cluster that `tessera dev` did not make. This leaves made-up accounts under acct/, and
     /// notes under bench/. An account that is already there stops the run, and is not touched
     #[arg(long, env = "TESSERA_BENCH_ANY_CLUSTER")]
@@ -95,8 +98,8 @@ impl Settings {
 
     /// Call it before any account's key is made.
     pub fn choose_keys(&self) {
-        if self.long_keys {
-            use_long_keys();
+        if self.long_keys || self.suffixed_keys {
+            KEY_KIND.get_or_init(|| if self.long_keys { LONG_KEYS } else { SUFFIXED_KEYS });
         }
     }
 

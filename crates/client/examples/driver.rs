@@ -1,12 +1,18 @@
 //! Lets the clients' conformance suite run this client. `testing/acceptance/conformance/drivers.py` describes the lines.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tessera_client::feed::{self, Feed};
-use tessera_client::{Client, Error, Options, Reads, RequestId, Tls, Transaction, Uuid, Verdict};
+use tessera_client::{
+    Client, Error, Options, Reads, RequestId, Scan, Snapshot, SnapshotOptions, Tls, Transaction, Uuid,
+    Verdict,
+};
 use tonic::Code;
 
 const YEAR_2100_MS: u64 = 4_102_444_800_000;
@@ -107,7 +113,47 @@ async fn main() -> Result<()> {
 
 async fn answer(client: Client, line: String) {
     let words: Vec<_> = line.split(' ').collect();
-    println!("{} {}", words[0], describe(run(&client, &words[1..]).await));
+    let ending = match words[1].starts_with("snapshot-") {
+        true => use_snapshot(&client, &words[1..]).await.unwrap_or_else(|error| describe(Err(error))),
+        false => describe(run(&client, &words[1..]).await),
+    };
+    println!("{} {ending}", words[0]);
+}
+
+async fn use_snapshot(client: &Client, words: &[&str]) -> Result<String, Error> {
+    static OPEN: Mutex<BTreeMap<String, Arc<Snapshot>>> = Mutex::new(BTreeMap::new());
+    let &[verb, name, keys, second, third] = words else { panic!("{words:?} is no command") };
+    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+    if verb == "snapshot-open" {
+        let prefixes = keys.split(',').filter(|it| *it != "-").map(|it| it.to_owned().into()).collect();
+        let lifetime = Duration::from_millis(second.parse().expect("it is a number"));
+        let snapshot = Arc::new(client.snapshot_with(SnapshotOptions { prefixes, lifetime }).await?);
+        OPEN.lock().insert(name.into(), snapshot.clone());
+        return Ok(format!("at {}", snapshot.at_unix_ns()));
+    } else if verb == "snapshot-close" {
+        let snapshot = OPEN.lock().remove(name).and_then(Arc::into_inner);
+        snapshot.expect("it is open, and not in use").close().await;
+        return Ok("closed".into());
+    }
+    let snapshot = OPEN.lock()[name].clone();
+    if verb == "snapshot-get" {
+        return Ok(snapshot
+            .get(keys)
+            .await?
+            .map_or("absent".into(), |it| format!("value {}", text(&it.value))));
+    }
+    let limit: i32 = third.parse().expect("it is a number");
+    let scan = Scan::prefix(keys).limit(limit.unsigned_abs());
+    let mut pages =
+        snapshot.scan(if limit < 0 { scan.reverse() } else { scan }).suffix(second.trim_start_matches('-'));
+    let (mut count, mut sum, mut first, mut last) = (0, 0, None, String::new());
+    while let Some(page) = pages.next().await? {
+        count += page.len();
+        sum += page.iter().map(|it| text(&it.value).parse::<i64>().expect("it is a number")).sum::<i64>();
+        first.get_or_insert(text(&page[0].key));
+        last = text(&page[page.len() - 1].key);
+    }
+    Ok(format!("sum {count} {sum} {} {last}", first.unwrap_or_default()))
 }
 
 async fn follow(feed: &mut Feed) -> Result<Verdict, Error> {

@@ -194,6 +194,10 @@ impl Client {
         *self.0.counters.lock()
     }
 
+    pub(crate) fn cluster(&self) -> &Cluster {
+        &self.0.cluster
+    }
+
     /// That of a call which begins now.
     pub(crate) fn deadline(&self) -> Instant {
         Instant::now() + self.options().timeout

@@ -1,4 +1,4 @@
-//! The rare calls, for maps and outcomes. They are unary, and raced across nodes one after another.
+//! The rare calls, for maps, outcomes and snapshots. They are unary, and raced across nodes one after another.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -30,6 +30,9 @@ const LANDMARK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Each asks for a newer map, and may name a node that has one.
 pub(crate) type Hints = mpsc::Sender<Option<Arc<str>>>;
+
+/// The address of the node that gave the last answer.
+pub(crate) type LastNode = Mutex<Option<Arc<str>>>;
 
 /// An address, and how often it comes earlier in a list.
 type Place = (Arc<str>, usize);
@@ -108,7 +111,8 @@ impl Cluster {
         let region = self.region.get().cloned().unwrap_or_default();
         let request = &pb::RoutingRequest { known_epoch: known.epoch.0, region };
         let ask = |channel| async move { connect::admin_over(channel).routing(request.clone()).await };
-        self.race(&addresses, Instant::now() + self.options.timeout, ask).await
+        let (patience, deadline) = (2 * self.options.slow, Instant::now() + self.options.timeout);
+        self.race(&addresses, patience, deadline, ask).await.map(|(_, map)| map)
     }
 
     async fn nearest_landmark<'a>(&self, map: &'a pb::RoutingResponse) -> Option<&'a pb::NodeRoute> {
@@ -155,21 +159,45 @@ impl Cluster {
             let _ = hints.try_send(None);
             async move { StoreClient::new(channel).get_outcome(request.clone()).await }
         };
+        let (home, patience) = (Some(&id.home_key[..]), 2 * self.options.slow);
+        Ok(self.ask_near(home, &LastNode::default(), patience, deadline, ask).await?.outcome)
+    }
+
+    /// Asks the `last` node, the replicas of the key, and then any, until one answers or rejects the call. The next is asked
+    /// too after `patience`.
+    pub async fn ask_near<T, F>(
+        &self,
+        key: Option<&[u8]>,
+        last: &LastNode,
+        patience: Duration,
+        deadline: Instant,
+        ask: impl Fn(ClusterChannel) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
         let mut pause = self.options.slow;
         loop {
             let routing = self.routing();
-            let replicas = &routing.ranges[routing.range_of(&id.home_key)].replicas;
-            let replicas = replicas.iter().map(|&node| routing.nodes[node].address.clone());
+            let range = key.map_or(self.lot % routing.ranges.len(), |key| routing.range_of(key));
+            let replicas =
+                routing.ranges[range].replicas.iter().map(|&node| routing.nodes[node].address.clone());
+            let first = last.lock().clone();
+            let others = replicas.filter(|address| Some(address) != first.as_ref());
             // A malformed address is a rejection, which would say that the transaction applied nothing.
             let is_valid = |address: &Arc<str>| connect::tidy(address).is_ok();
-            let addresses: Vec<_> = replicas
+            let addresses: Vec<_> = (first.clone().into_iter().chain(others))
                 .chain(self.seeds_in_turn())
                 .chain(self.informants(&routing))
                 .filter(is_valid)
                 .collect();
-            match self.race(&addresses, deadline, ask).await {
+            match self.race(&addresses, patience, deadline, &ask).await {
                 Err(Error::NotApplied(_)) if Instant::now() + pause < deadline => sleep(pause).await,
-                answer => return answer.map(|response| response.outcome),
+                Err(error) => return Err(error),
+                Ok((address, answer)) => {
+                    *last.lock() = Some(address);
+                    return Ok(answer);
+                }
             }
             pause = RETRY_PAUSE_MAX.min(2 * pause);
         }
@@ -192,9 +220,10 @@ impl Cluster {
     async fn race<T, F>(
         &self,
         addresses: &[Arc<str>],
+        patience: Duration,
         deadline: Instant,
         ask: impl Fn(ClusterChannel) -> F,
-    ) -> Result<T, Error>
+    ) -> Result<(Arc<str>, T), Error>
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
@@ -212,12 +241,14 @@ impl Cluster {
                 let call = ask(connect::naming(self.id(), Channel::clone(&channel)));
                 open.push(async move {
                     let answer = call.await.inspect(|_| self.keep(address, Channel::clone(&channel)));
-                    answer.map_err(|status| Error::from_status(address, &status))
+                    answer
+                        .map(|it| (address.clone(), it.into_inner()))
+                        .map_err(|it| Error::from_status(address, &it))
                 });
             }
-            let patience = deadline.saturating_duration_since(Instant::now()).min(2 * self.options.slow);
+            let patience = deadline.saturating_duration_since(Instant::now()).min(patience);
             match tokio::time::timeout(patience, open.next()).await {
-                Ok(Some(Ok(response))) => return Ok(response.into_inner()),
+                Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(rejected @ Error::Rejected { .. }))) => return Err(rejected),
                 Ok(Some(Err(latest))) => error = latest,
                 Ok(None) => break,

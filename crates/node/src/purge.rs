@@ -111,7 +111,10 @@ impl<'a> Purge<'a> {
     /// Returns the old tables that are still there.
     async fn compact(&self, span: Span) -> Result<Vec<PathBuf>> {
         let now = self.on_disk(|disk| Ok(disk.store.sequence())).await?;
-        self.until("earlier scans to end", move |disk| Ok(!disk.store.has_scan_from_before(now)?)).await?;
+        self.until("earlier scans and snapshots to end", move |disk| {
+            Ok(!disk.store.has_scan_from_before(now)?)
+        })
+        .await?;
         let (sender, mut ended) = mpsc::unbounded_channel();
         let begin = move |disk: &Disk| Ok(disk.store.compact(span, move |old| _ = sender.send(old))?);
         self.until("room on its disk, or for another purge", begin).await?;

@@ -4,4 +4,5 @@ pub(crate) mod amend;
 pub(crate) mod backup;
 pub(crate) mod comparer;
 pub(crate) mod scrubber;
+pub(crate) mod snapshots;
 pub(crate) mod survey;

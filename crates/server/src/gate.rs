@@ -15,11 +15,13 @@ use crate::admin::{archive, change, mending, overrule, purge, restore};
 use crate::audit::{self, Action, Calls};
 use crate::grpc::{Call, QUESTION_BYTES_MAX, Services, ask};
 use crate::store::Store;
-use crate::{gateway, health};
+use crate::{gateway, health, snapshots};
 
 pub enum Rule {
     /// [`Caller::admit`](crate::Caller::admit) judges each request by its keys.
     Store,
+    /// Likewise.
+    Snapshots,
     /// For anyone who is not revoked.
     Public(Public),
     Tunnel,
@@ -41,6 +43,7 @@ impl Rule {
     pub fn of(path: &str) -> (Self, usize) {
         let rule = match path.rsplit_once('/').unwrap_or_default() {
             ("/tessera.v1.Store", _) => return (Self::Store, REQUEST_BATCH_BYTES_MAX),
+            ("/tessera.v1.Snapshots", _) => Self::Snapshots,
             ("/tessera.v1.Admin", method @ ("Found" | "Load" | "Mend")) => {
                 return (Self::of_admin(method), ADMIN_BYTES_MAX);
             }
@@ -94,6 +97,7 @@ impl Rule {
         // The boxes keep the state of a payment's call small.
         match self {
             Self::Store => store.serve(head, call, services).await,
+            Self::Snapshots => Box::pin(snapshots::serve(head, call, store, services)).await,
             Self::Public(service) => {
                 caller.is_not_revoked()?;
                 match service {

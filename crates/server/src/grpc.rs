@@ -72,6 +72,7 @@ pub struct Services {
     pub quotas: Quotas,
     pub top: Arc<Top>,
     pub lanes: Lanes,
+    pub read_ahead: crate::snapshots::ReadAhead,
     /// All but `Store`.
     pub others: Routes,
     pub stop: CancellationToken,

@@ -58,6 +58,11 @@ impl Allowance {
         Self { caller, quota, left: Mutex::new(left) }
     }
 
+    /// For rows that have been read already.
+    pub fn charge_rows(&self, rows: usize) {
+        self.left.lock().rows -= rows as f64;
+    }
+
     /// A request that is refused costs nothing.
     pub fn spend(self: &Arc<Self>, request: &Body, now: Instant) -> Result<Option<Arc<Deposit>>, Status> {
         let (Quota { requests, rows }, mut left) = (self.quota, self.left.lock());

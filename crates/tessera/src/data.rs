@@ -1,9 +1,10 @@
 //! Reading and writing by hand. Every command is one transaction through the Rust client, except that
-//! a long scan is one for each page.
+//! a long scan is one for each page, or reads a snapshot.
 
 mod id;
 mod lifetime;
 mod script;
+mod snapshot;
 mod step;
 
 use std::io;
@@ -26,6 +27,7 @@ use crate::common::Common;
 use crate::exit::Exit;
 use crate::output::{escape, note, unescape};
 
+const USUAL_LIMIT: u32 = 100;
 const TXN_HELP: &str = "\
 Steps:
   if KEY exists    if KEY = VALUE     if KEY >= NUMBER    if KEY version HEX
@@ -115,12 +117,18 @@ pub struct ScanArgs {
     /// Only the keys that begin with this
     #[arg(long, value_parser = unescape, conflicts_with = "start")]
     prefix: Option<Bytes>,
-    /// The most keys to list
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
-    limit: u32,
+    /// The most keys to list [default: 100, or all with --snapshot]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: Option<u32>,
     /// From the last key down
     #[arg(long)]
     reverse: bool,
+    /// Read all keys at one moment, however many they are
+    #[arg(long)]
+    snapshot: bool,
+    /// Only the keys that end with this
+    #[arg(long, value_parser = unescape, requires = "snapshot")]
+    suffix: Option<Bytes>,
 }
 
 impl Command {
@@ -169,10 +177,15 @@ async fn write(client: &Client, transaction: Transaction, common: &Common) -> Re
 }
 
 async fn scan(client: &Client, args: ScanArgs, common: &Common) -> Result<()> {
-    let ScanArgs { start, end, prefix, limit, reverse } = args;
-    let scan =
-        prefix.map_or_else(|| Scan::new(start.unwrap_or_default(), end.unwrap_or_default()), Scan::prefix);
+    let ScanArgs { start, end, prefix, limit, reverse, snapshot, suffix } = args;
+    let scan = prefix
+        .as_ref()
+        .map_or_else(|| Scan::new(start.unwrap_or_default(), end.unwrap_or_default()), Scan::prefix);
     let scan = if reverse { scan.reverse() } else { scan };
+    if snapshot {
+        return snapshot::scan(client, (prefix, scan, suffix.unwrap_or_default()), limit, common).await;
+    }
+    let limit = limit.unwrap_or(USUAL_LIMIT);
     let mut pages = client.scan(scan.limit(limit.min(SCAN_ENTRIES_MAX)));
     let (mut entries, limit) = (vec![], limit as usize);
     while entries.len() < limit

@@ -8,19 +8,43 @@ from itertools import chain
 
 from python_driver import (
     PLAIN,
+    Sum,
     begin,
     checked,
     compare,
     describe,
     feed,
+    given,
     keeping,
     kept,
     look,
     payment,
+    scan_of,
     show,
     tell,
+    value_of,
 )
-from tessera import AsyncClient, AsyncReads, Error, NotApplied, Outcome, Transaction
+from tessera import AsyncClient, AsyncReads, AsyncSnapshot, Error, NotApplied, Outcome, Transaction
+
+SNAPSHOTS: dict[str, tuple[AsyncSnapshot, contextlib.AsyncExitStack]] = {}
+
+
+async def use_snapshot(client: AsyncClient, verb: str, name: str, keys: str, second: str, limit: str) -> str:
+    if verb == "snapshot-open":
+        opening = client.snapshot(*given(keys).replace(",", " ").split(), lifetime=int(second) / 1000)
+        block = contextlib.AsyncExitStack()
+        SNAPSHOTS[name] = await block.enter_async_context(opening), block
+        return f"at {SNAPSHOTS[name][0].at}"
+    snapshot, block = SNAPSHOTS[name]
+    if verb == "snapshot-get":
+        return value_of(await snapshot.get(keys))
+    if verb == "snapshot-close":
+        await block.aclose()
+        return "closed"
+    total = Sum()
+    async for entry in snapshot.scan(scan_of(keys, limit), suffix=given(second)):
+        total.add(entry)
+    return str(total)
 
 
 async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: str, uuid: str) -> Outcome:
@@ -51,7 +75,7 @@ async def run(client: AsyncClient, verb: str, payer: str, payee: str, counter: s
 
 async def answer(client: AsyncClient, number: str, *words: str) -> None:
     try:
-        tell(number, await run(client, *words))
+        tell(number, await (use_snapshot if words[0].startswith("snapshot-") else run)(client, *words))
     except (Error, ValueError) as error:
         tell(number, error)
 

@@ -26,6 +26,14 @@ The id's home key is PAYER. If UUID is `-`, the client makes the id. The answer 
 
     NUMBER committed | declined | cancelled | not-applied | rejected | unknown UUID
 
+These commands are about the snapshot with the name NAME. They fail as above.
+
+    NUMBER snapshot-open NAME PREFIXES MS -         with commas between the prefixes, or `-` for none => at UNIX_NS
+    NUMBER snapshot-get NAME KEY - -                => value VALUE | absent
+    NUMBER snapshot-sum NAME PREFIX SUFFIX LIMIT    `-` is no suffix, and a negative limit goes in reverse
+                                                    => sum COUNT SUM FIRST_KEY LAST_KEY, with no keys if there are none
+    NUMBER snapshot-close NAME - - -                => closed
+
 With the further arguments CERTS CURSOR SINCE PART PARTS PREFIX..., a driver follows the feed instead. It prints a line for each
 transaction, one after each batch, and one when the feed ends. Keys, values and versions are hexadecimal, and a hidden id is `-`.
 Once the feed has ended, a line on stdin makes it loop over the same feed again.

@@ -10,6 +10,7 @@ from threading import Thread
 
 from tessera import (
     Client,
+    Entry,
     Error,
     Feed,
     FeedBatch,
@@ -18,6 +19,8 @@ from tessera import (
     Reads,
     Receipt,
     RequestId,
+    Scan,
+    Snapshot,
     Transaction,
     Unknown,
     Verdict,
@@ -26,6 +29,48 @@ from tessera import (
 VERDICTS = {Verdict.COMMITTED: "committed", Verdict.CANCELLED: "cancelled"}
 PLAIN = "pay", "pay-in-time", "pay-from-copy"
 YEAR_2100_MS = 4_102_444_800_000
+SNAPSHOTS: dict[str, Snapshot] = {}
+
+
+class Sum:
+    def __init__(self) -> None:
+        self.count = self.sum = 0
+        self.first = self.last = b""
+
+    def add(self, entry: Entry) -> None:
+        self.count += 1
+        self.sum += int(entry.value)
+        self.first, self.last = self.first or entry.key, entry.key
+
+    def __str__(self) -> str:
+        return f"sum {self.count} {self.sum} {self.first.decode()} {self.last.decode()}"
+
+
+def given(word: str) -> str:
+    return "" if word == "-" else word
+
+
+def scan_of(prefix: str, limit: str) -> Scan:
+    return Scan.prefix(prefix, limit=abs(int(limit)), reverse=int(limit) < 0)
+
+
+def value_of(entry: Entry | None) -> str:
+    return f"value {entry.value.decode()}" if entry else "absent"
+
+
+def use_snapshot(client: Client, verb: str, name: str, keys: str, second: str, limit: str) -> str:
+    if verb == "snapshot-open":
+        SNAPSHOTS[name] = client.snapshot(*given(keys).replace(",", " ").split(), lifetime=int(second) / 1000)
+        return f"at {SNAPSHOTS[name].at}"
+    if verb == "snapshot-get":
+        return value_of(SNAPSHOTS[name].get(keys))
+    if verb == "snapshot-close":
+        SNAPSHOTS[name].close()
+        return "closed"
+    total = Sum()
+    for entry in SNAPSHOTS[name].scan(scan_of(keys, limit), suffix=given(second)):
+        total.add(entry)
+    return str(total)
 
 
 def begin(payer: str, payee: str, uuid: str) -> Transaction:
@@ -91,8 +136,10 @@ def run(client: Client, verb: str, payer: str, payee: str, counter: str, uuid: s
     return checked(verb, client.read_then_write(decide, id=id))
 
 
-def describe(ending: Outcome | Exception) -> str:
+def describe(ending: Outcome | Exception | str) -> str:
     match ending:
+        case str():
+            return ending
         case Outcome():
             return VERDICTS.get(ending.verdict, "declined")
         case Unknown():
@@ -103,13 +150,13 @@ def describe(ending: Outcome | Exception) -> str:
             return f"rejected {ending!r}"
 
 
-def tell(number: str, ending: Outcome | Exception) -> None:
+def tell(number: str, ending: Outcome | Exception | str) -> None:
     os.write(1, f"{number} {describe(ending)}\n".encode())
 
 
 def answer(client: Client, number: str, *words: str) -> None:
     try:
-        tell(number, run(client, *words))
+        tell(number, (use_snapshot if words[0].startswith("snapshot-") else run)(client, *words))
     except (Error, ValueError) as error:
         tell(number, error)
 

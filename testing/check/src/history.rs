@@ -9,7 +9,7 @@ use tessera_model::{
     Transaction,
 };
 
-use crate::Show;
+use crate::{Show, Snapshot};
 
 /// One request to one node. Sending it again is another call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,10 +46,11 @@ impl fmt::Display for Call {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     pub calls: Vec<Call>,
+    pub snapshots: Vec<Snapshot>,
 }
 
 impl History {
-    const MAGIC: &[u8] = b"tessera history 2\n";
+    const MAGIC: &[u8] = b"tessera history 3\n";
 
     pub fn write_to(&self, mut writer: impl io::Write) -> io::Result<()> {
         writer.write_all(Self::MAGIC)?;

@@ -9,6 +9,7 @@
 //! real time must leave no cycle. The versions of the transactions must give the same placings.
 //!
 //! Quiet adds that pass one another have no such order, so they go to *balances*, which are audited.
+//! A snapshot must show both as the versions below its time leave them.
 //!
 //! [`Workload`] makes such transactions, and [`check`] judges the [`History`].
 
@@ -22,6 +23,7 @@ mod model;
 mod outcome;
 mod placing;
 mod show;
+mod snapshots;
 mod versions;
 mod workload;
 
@@ -29,6 +31,7 @@ pub use anomaly::{Anomaly, Kind};
 pub use balances::uses_balances;
 pub use history::{Call, History};
 pub use show::Show;
+pub use snapshots::{Page, Snapshot};
 pub use workload::{Keys, Mix, Shape, Workload};
 
 use tessera_model::Verdict;
@@ -52,10 +55,10 @@ pub struct Summary {
 
 /// Finds the plainest anomaly of the history, in time about proportional to its size.
 pub fn check(history: &History) -> Result<Summary, Anomaly> {
-    judge(&history.calls).map_err(|anomaly| anomaly.quoting(&history.calls))
+    judge(history).map_err(|anomaly| anomaly.quoting(&history.calls))
 }
 
-fn judge(calls: &[Call]) -> Result<Summary, Anomaly> {
+fn judge(History { calls, snapshots }: &History) -> Result<Summary, Anomaly> {
     let (audited, mut runs): (Vec<_>, _) =
         outcome::runs(calls)?.into_iter().partition(|run| uses_balances(run.transaction));
     balances::audit(&audited)?;
@@ -64,6 +67,7 @@ fn judge(calls: &[Call]) -> Result<Summary, Anomaly> {
     let (graph, unjudged) = placing::place(&runs, &groups)?;
     runs.iter().try_for_each(versions::check_deadlines)?;
     graph.acyclic(&runs, &groups)?;
+    snapshots::check(snapshots, &runs, &groups, &audited)?;
 
     let mut summary = Summary { calls: calls.len(), unjudged, ..Summary::default() };
     for run in runs.iter().chain(&audited) {

@@ -71,7 +71,7 @@ fn history<const N: usize>(calls: [(u64, u64, Request, Reply); N]) -> History {
     let ms = Duration::from_millis;
     let call =
         |(start, end, request, reply)| Call { node: 1, start: ms(start), end: ms(end), request, reply };
-    History { calls: calls.map(call).into() }
+    History { calls: calls.map(call).into(), ..History::default() }
 }
 
 #[track_caller]

@@ -88,7 +88,7 @@ impl Campaign<'_> {
                     end = self.storm(&clients, nemesis.as_mut(), mix_up, damage, &before) => end,
                 }
             };
-            clients.work_during(storm).await?;
+            clients.work_during(clients.read_snapshots_during(storm)).await?;
 
             say!("checking");
             let outcomes = clients.judge(self.folder).await?;

@@ -28,6 +28,7 @@ mod operator;
 mod reboots;
 mod scenario;
 mod shim;
+mod snapshots;
 mod stopwatch;
 mod tally;
 mod trial;

@@ -8,6 +8,7 @@ use futures_util::stream;
 use parking_lot::Mutex;
 use tessera_api::limits::RESPONSE_BATCH_BYTES_MAX;
 use tessera_api::pb::admin_client::AdminClient;
+use tessera_api::pb::snapshots_client::SnapshotsClient;
 use tessera_api::pb::store_client::StoreClient;
 use tessera_api::pb::{self, change_request::Change, overrule_request::Ruling, tagged_response};
 use tessera_model::{Failure, Reply, Request};
@@ -29,6 +30,7 @@ type Waiter = oneshot::Sender<Result<pb::TransactResponse, Status>>;
 
 pub struct Node {
     pub admin: AdminClient<Channel>,
+    pub snapshots: SnapshotsClient<Channel>,
     store: StoreClient<Channel>,
     stream: mpsc::Sender<(pb::TransactRequest, Waiter)>,
     calls: Semaphore,
@@ -42,6 +44,7 @@ impl Node {
         tokio::spawn(keep_streaming(store.clone(), queue));
         Ok(Self {
             admin: tessera_client::admin(address, None)?,
+            snapshots: SnapshotsClient::new(tessera_client::channel(address, None)?),
             store,
             stream,
             calls: Semaphore::new(CALLS_MAX),

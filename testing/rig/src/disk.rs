@@ -45,6 +45,7 @@ impl Disk {
                     complete(now + SCAN_TIME, Completion::Scanned(read, self.store.scan(&scans, budget)));
                 }
                 StoreWork::Withdraw(_) => {}
+                StoreWork::Pin(..) | StoreWork::Unpin(_) => unreachable!("{UNEXPECTED}"),
             }
         }
         for work in output.reads.drain(..) {
@@ -97,7 +98,7 @@ impl Disk {
             ReadWork::Measure(span) => Completion::Measured { span, bytes: RANGE_BYTES },
             ReadWork::Survey { spans, .. } => Store::survey(spans),
             ReadWork::Prove { id, .. } => Completion::Proved { id, broken: Vec::new(), rest: Vec::new() },
-            ReadWork::Cells { .. } => unreachable!("{UNEXPECTED}"),
+            ReadWork::Cells { .. } | ReadWork::Pinned(_) => unreachable!("{UNEXPECTED}"),
         }
     }
 }

@@ -47,6 +47,8 @@ pub enum Feature {
     Regions,
     /// Any key that gets quiet adds across ranges is soon hot, and has gatherers.
     Gatherers,
+    /// A reader opens snapshots during the storm, and the checker judges their pages.
+    Snapshots,
 }
 
 impl Feature {
@@ -60,7 +62,7 @@ impl Feature {
             Self::Gatherers | Self::Lifetimes => 50,
             Self::Archive | Self::UnverifiedWrites => 33,
             Self::CleanStops => 29,
-            Self::Lanes | Self::LastingAnchors => 25,
+            Self::Lanes | Self::LastingAnchors | Self::Snapshots => 25,
             Self::Crowding | Self::Tallies | Self::Stars | Self::Renumbering => 15,
             Self::Checks | Self::RemovalSecrets | Self::Upgrade | Self::Regions => 15,
         }
@@ -82,6 +84,7 @@ impl Feature {
             Self::Lifetimes => plan.give_lifetimes(&mut self.dice(!plan.seed)),
             Self::Stars => plan.favour_stars(),
             Self::Gatherers => plan.favour_gatherers(),
+            Self::Snapshots => {}
             Self::CleanStops => plan.stops_cleanly = true,
             Self::Renumbering => plan.renumbers = true,
             Self::UnverifiedWrites => plan.verifies_all_writes = false,

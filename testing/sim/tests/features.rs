@@ -20,6 +20,7 @@ fn has(plan: &Plan, feature: Feature) -> bool {
         Feature::RemovalSecrets => plan.adds_removal_secrets,
         Feature::Upgrade => plan.versions != Versions::Newest,
         Feature::Gatherers => plan.limits.gathering_nodes == 1,
+        Feature::Snapshots => plan.features.contains(&feature),
         Feature::Regions => plan.has_regions,
     }
 }

@@ -109,6 +109,17 @@ func describe(outcome tessera.Outcome, err error) string {
 	return strings.ToLower(outcome.Verdict.String())
 }
 
+func answer(client *tessera.Client, words []string) string {
+	if !strings.HasPrefix(words[0], "snapshot-") {
+		return describe(run(client, words[0], words[1], words[2], words[3], words[4]))
+	}
+	line, err := useSnapshot(client, words[0], words[1], words[2], words[3], words[4])
+	if err != nil {
+		return describe(tessera.Outcome{}, err)
+	}
+	return line
+}
+
 func connect(addresses string, timeout time.Duration) *tessera.Client {
 	options := tessera.Options{Timeout: timeout, Certs: os.Getenv("TESSERA_CERTS"), Region: os.Getenv("TESSERA_REGION")}
 	for {
@@ -133,6 +144,6 @@ func main() {
 	client := connect(os.Args[1], timeout)
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		words := strings.Fields(lines.Text())
-		go func() { fmt.Println(words[0], describe(run(client, words[1], words[2], words[3], words[4], words[5]))) }()
+		go func() { fmt.Println(words[0], answer(client, words[1:])) }()
 	}
 }

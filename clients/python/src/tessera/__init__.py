@@ -9,12 +9,14 @@ from ._client import Client, Reads
 from ._errors import Error, NotApplied, Rejected, Unknown
 from ._feed import Feed, FeedBatch, FeedTransaction
 from ._receipt import Entry, OperationResult, Outcome, Receipt, Verdict
+from ._snapshot import AsyncSnapshot, Snapshot
 from ._transaction import Data, RequestId, Scan, Transaction
 from ._tries import AsyncReads
 
 __all__ = [
     "AsyncClient",
     "AsyncReads",
+    "AsyncSnapshot",
     "Client",
     "Data",
     "Entry",
@@ -30,6 +32,7 @@ __all__ = [
     "Rejected",
     "RequestId",
     "Scan",
+    "Snapshot",
     "Transaction",
     "Unknown",
     "Verdict",

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager
 from datetime import timedelta
 from os import PathLike
 from typing import Self
@@ -11,6 +12,7 @@ from typing import Self
 from ._call import Call
 from ._receipt import Entry, Outcome, Receipt
 from ._session import Session
+from ._snapshot import AsyncSnapshot, open_snapshot
 from ._transaction import Data, RequestId, Scan, Transaction
 from ._tries import AsyncReads
 
@@ -59,6 +61,15 @@ class AsyncClient(Session):
             entries, rest = await self._page(rest)
             for entry in entries:
                 yield entry
+
+    @asynccontextmanager
+    async def snapshot(self, *prefixes: Data, lifetime: float = 600.0) -> AsyncIterator[AsyncSnapshot]:
+        """For `async with`."""
+        snapshot = await open_snapshot(self, prefixes, lifetime)
+        try:
+            yield snapshot
+        finally:
+            await snapshot.close()
 
     async def outcome(self, id: RequestId, *, timeout: float | None = None) -> Outcome:
         return await self._outcome(id, timeout)

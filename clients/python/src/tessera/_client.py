@@ -12,6 +12,7 @@ from ._call import Call
 from ._errors import Error
 from ._receipt import Entry, Outcome, Receipt
 from ._session import Session
+from ._snapshot import Snapshot, open_snapshot
 from ._transaction import Data, RequestId, Scan, Transaction
 from ._tries import AsyncReads
 from ._waiting import finish
@@ -68,6 +69,14 @@ class Client(Session):
         while rest:
             entries, rest = finish(self._page(rest))
             yield from entries
+
+    def snapshot(self, *prefixes: Data, lifetime: float = 600.0) -> Snapshot:
+        """Opens a view of one moment, which has every transaction that was answered before, and holds up no writer.
+
+        It has the keys that begin with one of the prefixes, or else all that the certificate covers. It ends when it is
+        closed, or after `lifetime` seconds, which may be up to an hour.
+        """
+        return Snapshot(finish(open_snapshot(self, prefixes, lifetime)))
 
     def outcome(self, id: RequestId, *, timeout: float | None = None) -> Outcome:
         """What became of a transaction. One that has not run is cancelled, so the answer is final.

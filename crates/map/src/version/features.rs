@@ -78,6 +78,8 @@ features! {
     has_effects_in_tails since V10;
     /// The map lists hot keys, whose transfers across ranges are forwarded to gatherers.
     has_gatherers since V10;
+    /// Nodes pin their rows for snapshots.
+    has_snapshots since V10;
     /// The map lists the quotas of callers.
     has_quotas since V10;
 }

@@ -8,6 +8,7 @@ use crate::format::attempt::{Part, ShareId};
 use crate::format::backup::{BaseChunk, Order};
 use crate::format::disk::{BulkWork, DeferredScans, JournalWork, ReadWork, StoreWork};
 use crate::format::dispute::Dispute;
+use crate::format::snapshot::SnapshotReply;
 use crate::{Comparison, Envelope, Shelved};
 
 /// What a turn asks for. Whatever had to be durable first already is, so the parts can be carried
@@ -31,6 +32,7 @@ pub struct Output {
     pub bases: Vec<(Ticket, Option<BaseChunk>)>,
     /// The time of a cut, or else the spans whose ranges did not answer.
     pub nows: Vec<(Ticket, Result<Timestamp, Vec<Span>>)>,
+    pub snapshots: Vec<(Ticket, SnapshotReply)>,
     /// The disk is short of room, and others hold all that is in its *old files*: those that were kept after damage
     /// to the store, and the disks that this node has set aside in this cluster. Delete them.
     pub frees_old_files: bool,
@@ -51,7 +53,7 @@ impl Output {
         #[rustfmt::skip]
         let Self {
             envelopes, replies, changes, comparisons, journal, store, reads, bulk, bases, nows, evaluated, evaluated_early,
-            disputes, notes, deferred_scans: None, shipping: None, frees_old_files: false, exit: None,
+            disputes, notes, snapshots, deferred_scans: None, shipping: None, frees_old_files: false, exit: None,
         } = lane else { unreachable!("what concerns the whole node is the member's business") };
         self.envelopes.extend(envelopes);
         self.replies.extend(replies);
@@ -63,6 +65,7 @@ impl Output {
         self.bulk.extend(bulk);
         self.bases.extend(bases);
         self.nows.extend(nows);
+        self.snapshots.extend(snapshots);
         self.evaluated.extend(evaluated);
         self.evaluated_early.extend(evaluated_early);
         self.disputes.extend(disputes);

@@ -12,6 +12,7 @@ mod map;
 mod peers;
 mod replicas;
 mod scrubber;
+mod snapshots;
 
 use std::time::Duration;
 

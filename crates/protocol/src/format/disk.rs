@@ -19,6 +19,7 @@ pub use crate::format::omission::Omission;
 pub use crate::format::outcome::{is_outcome_row, keys_written, verdict_of};
 pub use crate::format::own_rows::{Kept, OwnRows, Spared};
 pub use crate::format::seal::{Met, row_hash};
+use crate::format::snapshot::{PinId, PinRead, PinnedPage};
 pub use crate::format::writes::{Write, Writes};
 use crate::{Block, Entries};
 
@@ -54,6 +55,12 @@ pub enum StoreWork {
     /// Nobody needs the pages of this [`StoreWork::Scan`], so it may end with none.
     /// This has no completion of its own.
     Withdraw(ReadId),
+    /// Keep all values as the earlier writes have left them, and hold up no later write. Ends in [`Completion::Pinned`].
+    /// A later edit that clears or replaces rows may take them from the pin too, at any time after it was given.
+    /// Meanwhile no value is dropped that a reader of this age finds.
+    Pin(PinId, Age),
+    /// This has no completion.
+    Unpin(PinId),
 }
 
 /// The effects of the journal up to `position`, all of it already synced.
@@ -141,6 +148,8 @@ pub enum ReadWork {
     /// take a moment. One that has no seal yet, or has lost rows, passes. Ends in [`Completion::Proved`].
     /// Stretches that can hold only longer keys than `longest_key` may be left out.
     Prove { id: ReadId, spans: Vec<Span>, longest_key: usize },
+    /// Ends in [`Completion::PinRead`].
+    Pinned(Box<PinRead>),
 }
 
 #[derive(Debug)]
@@ -337,4 +346,11 @@ pub enum Completion {
     Refused(CopyId),
     /// Ends an [`Order`](crate::format::backup::Order).
     Shipped(Shipped),
+    Pinned(PinId),
+    /// With no page if the pin has been let go. It has looked at so many bytes.
+    PinRead {
+        id: ReadId,
+        page: Option<PinnedPage>,
+        work_bytes: usize,
+    },
 }

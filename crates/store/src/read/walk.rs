@@ -1,7 +1,7 @@
 //! Reads a span in key order across the buffers and RocksDB. The newest record of a key wins.
 
 use crate::cell::{Bounds, Family};
-use crate::rows::{Cursor, Record, Rows, Snapshot};
+use crate::rows::{Cursor, Pin, Record, Rows, Snapshot};
 use crate::tables::TablesIterator;
 use crate::{Error, row_checksum};
 
@@ -27,7 +27,7 @@ impl Walk<'_> {
         self,
         rows: &Rows,
         snapshot: Option<&Snapshot>,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
+        visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<(), Error> {
         let buffers = snapshot.map_or_else(|| rows.buffers(), |snapshot| snapshot.buffers.clone());
         let mut sources = Vec::new();
@@ -43,6 +43,44 @@ impl Walk<'_> {
             let iterator = TablesIterator::open(&rows.tables, at, keys, self.reverse, passed)?;
             sources.push(Source::Tables(iterator));
         }
+        self.merge(sources, visit)
+    }
+
+    /// The same for the rows of a pin. Keys that lack the suffix may be left out, or have rows that are outdated.
+    pub fn run_pinned(
+        self,
+        rows: &Rows,
+        pin: &Pin,
+        suffix: &[u8],
+        visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let mut sources = Vec::new();
+        for &family in self.families {
+            let cursors =
+                pin.buffers.iter().map(|buffer| buffer.cursor(family, self.keys.clone(), self.reverse, None));
+            sources.extend(cursors.map(Source::Buffer));
+            let (mut passed, keys) =
+                (rows.tables.summaries.tables_without(family, &self.keys), (family, self.keys.clone()));
+            if family == Family::Long && !suffix.is_empty() {
+                passed.extend(rows.tables.without_suffix(&self.keys, suffix));
+            }
+            sources.push(Source::Tables(TablesIterator::open(
+                &rows.tables,
+                Some(&pin.tables),
+                keys,
+                self.reverse,
+                passed,
+            )?));
+        }
+        self.merge(sources, visit)
+    }
+
+    /// Of two sources with one key, the first wins.
+    fn merge(
+        self,
+        mut sources: Vec<Source>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
         sources.retain(|source| source.record().is_some());
 
         let mut passed = Vec::new();

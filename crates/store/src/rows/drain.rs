@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
+use parking_lot::MutexGuard;
 use tessera_budget::{DiskBudget, Work};
 use tessera_model::Position;
 
@@ -170,14 +171,16 @@ impl Rows {
             self.tables.store_reach(applied_position)?;
         }
         after_step();
-        // There is more than one only after a drain that failed.
+        // There is more than one only after a pin, or a drain that failed.
         for buffer in full.iter().rev() {
             self.drain_buffer(workspace, buffer, &mut after_step)?;
+            self.settle_pins(buffer);
         }
         self.tables.store_applied_position(applied_position)?;
         after_step();
-        let newest = [self.newest()].into();
-        *self.buffers.write() = newest;
+        let mut buffers = self.buffers.write();
+        *buffers = buffers[..buffers.len() - full.len()].into();
+        drop(buffers);
         Ok(())
     }
 
@@ -218,13 +221,21 @@ impl Rows {
 
     /// Returns the buffers that there were.
     fn begin_buffer(&self) -> Buffers {
+        self.put_on_top(self.fresh_buffer(), &self.begin_writing())
+    }
+
+    pub(super) fn fresh_buffer(&self) -> Arc<Buffer> {
         let fresh = Arc::new(Buffer::new(self.buffer_bytes, Default::default(), self.spares.clone()));
         fresh.take_fences_of(&self.newest());
-        let (_writing, full) = (self.writing.lock(), self.buffers());
-        fresh.set_applied_position(full[0].applied_position());
-        let all = [fresh].into_iter().chain(full.iter().cloned()).collect();
-        *self.buffers.write() = all;
-        full
+        fresh
+    }
+
+    /// Returns the buffers that there were.
+    pub(super) fn put_on_top(&self, fresh: Arc<Buffer>, _writing: &MutexGuard<()>) -> Buffers {
+        let mut buffers = self.buffers.write();
+        fresh.set_applied_position(buffers[0].applied_position());
+        let all = [fresh].into_iter().chain(buffers.iter().cloned()).collect();
+        std::mem::replace(&mut *buffers, all)
     }
 
     /// A span may have been cleared or replaced while the files were written, and their rows of it must stay dead.

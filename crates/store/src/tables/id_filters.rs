@@ -5,7 +5,7 @@
 //! then reads one run, and a new id is in none. A table without ids has the Bloom filter alone.
 //!
 //! ```text
-//! filter   Bloom filter, the table's [`Reaches`], their length (u16), its ids as [`Suffixes`], [`END`]
+//! filter   Bloom filter, the table's [`Reaches`] and [`Endings`], their length (u16), its ids as [`Suffixes`], [`END`]
 //! ```
 //!
 //! RocksDB's interface for this exists only in C++, so `id_filters.cc` implements it.
@@ -15,7 +15,7 @@ use std::ffi::{CString, c_char, c_void};
 use std::slice;
 use std::sync::Once;
 
-use super::summaries::{Reaches, Suffixes};
+use super::summaries::{Endings, Reaches, Suffixes};
 use super::tuning::FILTER_BITS;
 use crate::cell::Family;
 
@@ -46,6 +46,10 @@ pub fn reaches_in(filter: &[u8]) -> Option<Reaches> {
     Some(Reaches::decode(split(filter)?.1))
 }
 
+pub fn endings_in(filter: &[u8]) -> Option<Endings> {
+    Endings::decode(split(filter)?.1)
+}
+
 /// The Bloom filter, the reaches and the ids. `None` if it is only the first.
 #[inline]
 fn split(filter: &[u8]) -> Option<(&[u8], &[u8], Suffixes)> {
@@ -59,6 +63,7 @@ fn split(filter: &[u8]) -> Option<(&[u8], &[u8], Suffixes)> {
 struct Tail {
     family: Family,
     reaches: Reaches,
+    endings: Option<Endings>,
     ids: Suffixes,
 }
 
@@ -95,21 +100,23 @@ unsafe fn lent<'a>(bytes: *const u8, length: usize) -> &'a [u8] {
 }
 
 extern "C" fn begin(family: Family) -> Box<Tail> {
-    Box::new(Tail { family, reaches: Reaches::default(), ids: Suffixes::NONE })
+    let endings = (family == Family::Long).then(Endings::default);
+    Box::new(Tail { family, reaches: Reaches::default(), endings, ids: Suffixes::NONE })
 }
 
 /// Returns whether the key has an id.
 unsafe extern "C" fn add(tail: &mut Tail, key: *const u8, length: usize) -> bool {
     // SAFETY: C++ lends the key.
     let key = unsafe { lent(key, length) };
-    if tail.family == Family::Long {
+    if let Some(endings) = &mut tail.endings {
         tail.reaches.add(key);
+        endings.add(key);
     }
     tail.family.id_in(key).inspect(|id| tail.ids.add(*id)).is_some()
 }
 
-unsafe extern "C" fn finish(Tail { reaches, ids, .. }: &Tail, take: Take, to: *mut c_void) {
-    let reaches = reaches.encode();
+unsafe extern "C" fn finish(Tail { reaches, endings, ids, .. }: &Tail, take: Take, to: *mut c_void) {
+    let reaches = [reaches.encode(), endings.as_ref().map_or(vec![], Endings::encode)].concat();
     let bytes = [&reaches[..], &(reaches.len() as u16).to_le_bytes(), &ids.encode(), &END].concat();
     // SAFETY: the caller gives a function and the argument that it is meant for.
     unsafe { take(to, bytes.as_ptr(), bytes.len()) }

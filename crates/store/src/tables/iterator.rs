@@ -15,24 +15,40 @@ use crate::Error;
 use crate::cell::{Bounds, Family};
 
 pub struct TablesSnapshot<'a> {
-    tables: &'a Tables,
+    db: *mut ffi::rocksdb_t,
     raw: *const ffi::rocksdb_snapshot_t,
+    _tables: PhantomData<&'a Tables>,
 }
 
 // SAFETY: a snapshot never changes, and any thread may release it.
 unsafe impl Send for TablesSnapshot<'_> {}
+// SAFETY: likewise.
+unsafe impl Sync for TablesSnapshot<'_> {}
 
 impl<'a> TablesSnapshot<'a> {
     pub fn take(tables: &'a Tables) -> Self {
+        Self::of(tables)
+    }
+
+    fn of(tables: &Tables) -> Self {
+        // SAFETY: the pointer is only given to RocksDB, while the database is open.
+        let db = unsafe { tables.db.as_raw_ptr() };
         // SAFETY: the database is open for as long as it is borrowed.
-        Self { tables, raw: unsafe { ffi::rocksdb_create_snapshot(tables.db.as_raw_ptr()) } }
+        Self { db, raw: unsafe { ffi::rocksdb_create_snapshot(db) }, _tables: PhantomData }
+    }
+}
+
+impl Tables {
+    /// Only for the pins of the rows that own these tables. Those are dropped first, and are never handed out.
+    pub(crate) fn snapshot_for_pin(&self) -> TablesSnapshot<'static> {
+        TablesSnapshot::of(self)
     }
 }
 
 impl Drop for TablesSnapshot<'_> {
     fn drop(&mut self) {
         // SAFETY: it is this database's, and no iterator borrows it any more.
-        unsafe { ffi::rocksdb_release_snapshot(self.tables.db.as_raw_ptr(), self.raw) }
+        unsafe { ffi::rocksdb_release_snapshot(self.db, self.raw) }
     }
 }
 

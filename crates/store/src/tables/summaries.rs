@@ -7,6 +7,7 @@
 //! Summaries exist only in memory, and are made only once scans ask for them. A table without one is simply read.
 //! `journal/store-summaries.md` has the reasons.
 
+mod endings;
 mod runs;
 mod summary;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use rocksdb::LiveFile;
 use tessera_budget::Work;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+pub use self::endings::Endings;
 pub use self::runs::Reaches;
 use self::runs::Runs;
 use self::summary::{Builder, Holding, Prefix, Summary};
@@ -59,6 +61,7 @@ impl TableId {
 pub struct Summaries {
     tables: RwLock<Vec<Table>>,
     runs: RwLock<Runs>,
+    endings: endings::Listing,
     /// No table has been added since the last ones were summarized.
     are_current: AtomicBool,
     /// Since one was.

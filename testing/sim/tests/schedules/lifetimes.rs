@@ -211,3 +211,16 @@ fn lifetimes_are_refused_until_the_upgrade_is_finalized() {
     );
     assert_eq!(cluster.await_reply(call), Err(Failure::NoLifetimes));
 }
+
+/// `V2-ageless`.
+#[test]
+fn a_snapshot_has_the_rows_that_had_not_gone_at_its_time() {
+    let mut cluster = ageing(&[&[1, 2, 3]]);
+    let (early, late) = (put_briefly(&mut cluster, "k0a", 100), put_briefly(&mut cluster, "k0b", 2000));
+    run_to(&mut cluster, early);
+    let snapshot = cluster.snapshot(7);
+    run_to(&mut cluster, late);
+    assert!(!is_found(&mut cluster, 1, "k0b"));
+    assert_eq!(cluster.read_snapshot(7, snapshot).unwrap(), "k0b=7");
+    cluster.finish();
+}

@@ -77,6 +77,7 @@ impl Context {
             }
             Completion::Proved { rest, .. } if !rest.is_empty() => (Chore::Proof, PROOF_BYTES),
             Completion::Recalled(_, Some(block)) => (Chore::Blocks, block.weight()),
+            &Completion::PinRead { work_bytes, .. } => (Chore::Scan, work_bytes),
             Completion::Scanned(read, pages) if self.scans.is_open(*read) => {
                 let rows = pages.iter().flat_map(|page| &page.rows);
                 match rows.map(|(key, row)| key.len() + row.value.len()).sum() {

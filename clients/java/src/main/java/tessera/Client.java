@@ -9,6 +9,7 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,21 @@ public final class Client implements AutoCloseable {
   /** Reads a whole span lazily, in pages of the scan's limit. Writes may fall between two pages. */
   public Stream<Entry> scan(Scan scan) {
     return Streams.stream(Iterators.concat(new Pages(scan)));
+  }
+
+  /**
+   * Opens a view of one moment for ten minutes. It has every transaction that was answered before,
+   * and holds up no writer. It has the keys that begin with one of the prefixes, or else all that
+   * the certificate covers.
+   */
+  public Snapshot snapshot(String... prefixes) {
+    return snapshot(
+        Stream.of(prefixes).map(ByteString::copyFromUtf8).toList(), Duration.ofMinutes(10));
+  }
+
+  /** The same, with a lifetime of up to an hour. */
+  public Snapshot snapshot(List<ByteString> prefixes, Duration lifetime) {
+    return new Snapshot(cluster, timeout, prefixes, lifetime);
   }
 
   /**

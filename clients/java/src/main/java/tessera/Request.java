@@ -2,6 +2,7 @@ package tessera;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import tessera.v1.ReadSnapshotRequest;
 import tessera.v1.TransactRequest;
 
 /**
@@ -23,7 +24,8 @@ record Request<Q, A>(
 
   /** It has a get or a scan, so its answer may be large. */
   boolean reads() {
-    return body instanceof TransactRequest steps
-        && steps.getOperationsList().stream().anyMatch(it -> it.hasGet() || it.hasScan());
+    return body instanceof ReadSnapshotRequest
+        || (body instanceof TransactRequest steps
+            && steps.getOperationsList().stream().anyMatch(it -> it.hasGet() || it.hasScan()));
   }
 }

@@ -61,6 +61,9 @@ record Driver(Client client) {
 
   private String answer(String[] words) {
     try {
+      if (words[1].startsWith("snapshot-")) {
+        return SnapshotDriver.answer(client, words[1], words[2], words[3], words[4], words[5]);
+      }
       return switch (run(words[1], words[2], words[3], words[4], words[5]).verdict()) {
         case COMMITTED -> "committed";
         case CANCELLED -> "cancelled";

@@ -1,0 +1,162 @@
+//! Snapshots: reads of any size at one *cut*, which is every transaction below a time.
+//!
+//! A snapshot is no attempt, and stands in no queue. Nothing about it is durable, and after its opening no node is in charge of it.
+//!
+//! - `opening` has the holders pin their rows, and then finds the time (V1);
+//! - `pins` is a holder's part. It keeps the pinned rows, and knows for which keys they give the cut (V2, V3);
+//! - `overlay` gathers the writes that belong to the cut, but came after the pin;
+//! - `pages` has the store read a pin, at the pace of the budgets;
+//! - `reading` asks two replicas for a page, and compares them (V4).
+
+mod opening;
+mod overlay;
+mod pages;
+mod pins;
+mod reading;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessera_map::{Generation, Map};
+use tessera_model::{Instant, NodeId, Span, Ticket};
+
+use self::{opening::Openings, pages::Pages, pins::Pins, reading::Readings};
+use crate::Limits;
+use crate::context::{Context, Timer};
+use crate::format::disk::{ReadId, StoreWork};
+use crate::format::message::Message;
+use crate::format::snapshot::{
+    AboutSnapshot, PinId, PinnedPage, SnapshotAnswer, SnapshotFailure, SnapshotId, SnapshotRequest,
+};
+use crate::replica::Replicas;
+
+impl Limits {
+    /// A transaction's packet may wait behind so much.
+    fn pinned_page_bytes(&self) -> usize {
+        self.chunk_bytes / 4
+    }
+
+    /// Of the writes that a node keeps beside one pin. Beyond this it gives up the keys that are not ready.
+    fn overlay_bytes(&self) -> usize {
+        (self.tail_bytes / 2).max(1 << 20)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    openings: Openings,
+    pins: Pins,
+    pages: Pages,
+    readings: Readings,
+    due_at: Option<Instant>,
+}
+
+impl Snapshots {
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        ticket: Ticket,
+        id: SnapshotId,
+        request: SnapshotRequest,
+    ) {
+        if !context.map.version().has_snapshots() {
+            return context.output.snapshots.push((ticket, Err(SnapshotFailure::OldVersion)));
+        }
+        match request {
+            SnapshotRequest::Open(spans, lifetime) => {
+                self.openings.begin(context, ticket, id, spans, lifetime)
+            }
+            SnapshotRequest::Read(selection) => self.readings.begin(context, ticket, id, selection),
+            SnapshotRequest::Close(spans) => {
+                self.openings.fail(context, id, SnapshotFailure::NotServing);
+                for node in holders(&context.map, &spans) {
+                    tell(context, node, id, AboutSnapshot::Release);
+                }
+                context.output.snapshots.push((ticket, Ok(SnapshotAnswer::Closed)));
+            }
+        }
+        self.set_timer(context);
+    }
+
+    pub fn on_message(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        from: NodeId,
+        id: SnapshotId,
+        message: AboutSnapshot,
+    ) {
+        let Self { openings, pins, pages, readings, .. } = self;
+        match message {
+            AboutSnapshot::Pin(spans, millis) => {
+                pins.on_request(context, from, id, &spans, Duration::from_millis(millis.into()))
+            }
+            AboutSnapshot::Cut(time, age) => pins.on_cut(context, from, id, time, age),
+            AboutSnapshot::Release => pins.release(context, id),
+            AboutSnapshot::Read(nonce, selection) => {
+                pages.on_request(context, replicas, pins, (from, id, nonce), selection)
+            }
+            AboutSnapshot::Pinned(heard, time) => openings.on_pinned(context, from, id, &heard, time),
+            AboutSnapshot::TooMany => openings.fail(context, id, SnapshotFailure::TooMany),
+            AboutSnapshot::DiskShort => openings.on_disk_short(context, from, id),
+            AboutSnapshot::Ready(spans) => openings.on_ready(context, from, id, &spans),
+            AboutSnapshot::Page(nonce, page, is_witness) => {
+                readings.on_word(context, from, nonce, reading::Word::Page(page, is_witness))
+            }
+            AboutSnapshot::NotYet(nonce) => readings.on_word(context, from, nonce, reading::Word::NotYet),
+            AboutSnapshot::Lacks(nonce) => readings.on_word(context, from, nonce, reading::Word::Lacks),
+        }
+        self.set_timer(context);
+    }
+
+    pub fn on_pinned(&mut self, pin: PinId) {
+        self.pins.on_stored(pin);
+    }
+
+    pub fn on_page(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        id: ReadId,
+        page: Option<PinnedPage>,
+    ) {
+        self.pages.on_read(context, replicas, &self.pins, id, page);
+    }
+
+    /// Show it all that the store is given, in that order.
+    #[inline]
+    pub fn watch(&mut self, context: &Context, work: &[StoreWork]) {
+        self.pins.watch(context, work);
+    }
+
+    pub fn on_timer(&mut self, context: &mut Context, replicas: &mut Replicas) {
+        if self.due_at.take_if(|at| *at <= context.now()).is_some() {
+            self.pins.tend(context, replicas);
+            self.openings.tend(context);
+            self.readings.tend(context);
+            self.set_timer(context);
+        }
+    }
+
+    fn set_timer(&mut self, context: &mut Context) {
+        let pauses = [self.pins.pause(context), self.openings.pause(context), self.readings.pause(context)];
+        let due = pauses.into_iter().flatten().min().map(|pause| context.now() + pause);
+        if let Some(due) = due.filter(|&due| self.due_at.is_none_or(|at| due < at)) {
+            context.agenda.wake(*self.due_at.insert(due), Timer::Snapshots);
+        }
+    }
+}
+
+fn tell(context: &mut Context, node: NodeId, id: SnapshotId, message: AboutSnapshot) {
+    context.send(node, Message::Snapshot(id, Box::new(message)));
+}
+
+fn holders(map: &Map, spans: &[Span]) -> BTreeSet<NodeId> {
+    let spans = spans.iter().filter(|span| !span.is_empty());
+    spans.flat_map(|span| map.ranges_over(span)).flat_map(|range| range.holders()).collect()
+}
+
+/// The current ones that have any of these keys, in their order.
+fn generations<'a>(map: &'a Map, span: &'a Span) -> impl DoubleEndedIterator<Item = &'a Generation> {
+    map.ranges_over(span).flat_map(|range| &range.current).filter(|open| open.span.overlaps(span))
+}

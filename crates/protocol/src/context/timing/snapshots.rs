@@ -1,0 +1,27 @@
+//! The times of snapshots.
+
+use std::time::Duration;
+
+use super::Timing;
+
+impl Timing {
+    /// When to look again at a snapshot that has been opening for so long.
+    pub(crate) fn snapshot_pause(&self, age: Duration) -> Duration {
+        (age / 16).min(self.tick()).max(self.lazy_sync)
+    }
+
+    /// The least time between two moments at which a node pins its rows. Each costs its store a drain.
+    pub(crate) fn pin_spacing(&self) -> Duration {
+        self.fence
+    }
+
+    /// How long a snapshot waits for the pin of a node that is up, although it could do without.
+    pub(crate) fn pin_patience(&self) -> Duration {
+        self.straggler + self.pin_spacing()
+    }
+
+    /// How long attempts from before a snapshot's time may still get their votes, so that its fence refuses none.
+    pub(crate) fn cut_grace(&self) -> Duration {
+        (self.quiet / 4).max(self.round * 4).min(self.fence)
+    }
+}

@@ -1,0 +1,79 @@
+//! `tessera scan --snapshot`, which prints each page as it comes. After a failure its JSON is left unfinished.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use tessera_api::limits::SCAN_ENTRIES_MAX;
+use tessera_client::{Client, Scan, Snapshot, SnapshotOptions};
+
+use super::{entry_json, entry_text, failure_of};
+use crate::backup::to_stdout;
+use crate::common::Common;
+use crate::output::note;
+
+/// Its output may go to a slow reader.
+const LIFETIME: Duration = Duration::from_hours(1);
+
+/// The scan comes with the prefix that it was made from, and a suffix.
+pub async fn scan(
+    client: &Client,
+    (prefix, scan, suffix): (Option<Bytes>, Scan, Bytes),
+    limit: Option<u32>,
+    common: &Common,
+) -> Result<()> {
+    let options = SnapshotOptions { prefixes: Vec::from_iter(prefix), lifetime: LIFETIME };
+    let snapshot = client.snapshot_with(options).await.map_err(|error| failure_of(client, error))?;
+    let printed = tokio::select! {
+        printed = print(client, &snapshot, (scan, suffix), limit, common.json) => printed,
+        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted, so the list is incomplete")),
+    };
+    snapshot.close().await;
+    printed
+}
+
+async fn print(
+    client: &Client,
+    snapshot: &Snapshot,
+    (scan, suffix): (Scan, Bytes),
+    limit: Option<u32>,
+    is_json: bool,
+) -> Result<()> {
+    let mut pages = snapshot.scan(scan.limit(limit.unwrap_or(u32::MAX).min(SCAN_ENTRIES_MAX))).suffix(suffix);
+    let (limit, mut count) = (limit.map_or(usize::MAX, |limit| limit as usize), 0);
+    let mut text =
+        if is_json { format!(r#"{{"at":"{}","entries":["#, snapshot.at_unix_ns()) } else { String::new() };
+    while count < limit
+        && let Some(page) = pages.next().await.map_err(|error| failure_of(client, error))?
+    {
+        for (number, entry) in (count..limit).zip(&page) {
+            match is_json {
+                true => text.extend([if number > 0 { "," } else { "" }, &entry_json(entry).to_string()]),
+                false => text.extend([&entry_text(entry), "\n"]),
+            }
+        }
+        count += page.len();
+        if !write(&std::mem::take(&mut text))? {
+            return Ok(());
+        }
+    }
+    let more = count > limit || pages.has_more();
+    if is_json {
+        write(&format!("{text}],\"more\":{more}}}\n"))?;
+    } else if more {
+        note("there may be more keys; raise --limit to see them");
+    }
+    Ok(())
+}
+
+/// Returns whether anyone still reads.
+fn write(text: &str) -> Result<bool> {
+    let mut is_read = false;
+    to_stdout(|stdout| {
+        stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush())?;
+        is_read = true;
+        Ok(())
+    })?;
+    Ok(is_read)
+}

@@ -64,7 +64,7 @@ impl Node {
         Ok(())
     }
 
-    fn try_to_start(&mut self) -> Result<(), Error> {
+    fn try_to_start(&mut self, flushes: bool) -> Result<(), Error> {
         let store = Store::open(self.disk.folder.path(), &Options::small())?;
         let (applied_position, reach) = (store.applied_position(), store.reach()?);
         let authors = &self.authors;
@@ -77,6 +77,9 @@ impl Node {
                 .filter(|_| batch.position > reach)
                 .inspect(|&author| store.sign(author));
             store.write(std::slice::from_ref(batch))?;
+        }
+        if flushes {
+            store.flush()?;
         }
         let named = &authors[authors.len().saturating_sub(INCARNATIONS_MAX)..];
         let author_of = |position| named.iter().rfind(|author| author.first <= position).copied();
@@ -103,9 +106,13 @@ impl Node {
 
     /// Crashes and starts again, and compares every row that is not reported lost.
     pub fn start(&mut self) {
+        self.start_flushing(false);
+    }
+
+    fn start_flushing(&mut self, flushes: bool) {
         loop {
             self.disk.store = None;
-            let Err(report) = self.try_to_start() else { return };
+            let Err(report) = self.try_to_start(flushes) else { return };
             self.disk.store = None;
             let repaired = repair(self.disk.folder.path(), &Options::small(), &report);
             // So much is hidden that the repair takes it for an outage, and waits for that to end.
@@ -116,11 +123,10 @@ impl Node {
         }
     }
 
-    /// A node flushes at every other start, so its journal never forgets who wrote the live tables.
-    pub fn flush_as_a_start_does(&mut self) {
-        while self.incarnations.is_multiple_of(2) && self.disk.store().flush().is_err() {
-            self.start();
-        }
+    /// A node flushes in every other start, and begins no incarnation until that succeeds. So its journal never forgets who
+    /// wrote the live tables.
+    pub fn start_as_a_node_does(&mut self) {
+        self.start_flushing(self.incarnations.is_multiple_of(2));
     }
 
     /// Hides the whole of the last file with that in its name and these bytes in it.
@@ -391,10 +397,7 @@ fn no_row_is_ever_wrong_whichever_files_are_hidden() {
                 _ => false,
             };
             if !is_running {
-                node.start();
-                if std::env::var("FAULTS").is_ok() {
-                    node.flush_as_a_start_does();
-                }
+                if std::env::var("FAULTS").is_ok() { node.start_as_a_node_does() } else { node.start() }
             }
         }
         node.faults.clear();
@@ -441,8 +444,7 @@ fn no_row_is_ever_wrong_however_many_sectors_and_manifests_are_hidden() {
                 }
             };
             if !is_running {
-                node.start();
-                node.flush_as_a_start_does();
+                node.start_as_a_node_does();
             }
         }
         node.faults.clear();

@@ -155,8 +155,7 @@ fn no_row_is_ever_wrong_whichever_tables_are_missing() {
                 }
             };
             if !is_running {
-                node.start();
-                node.flush_as_a_start_does();
+                node.start_as_a_node_does();
                 partial_losses += usize::from((1..ROWS as usize / 2).contains(&node.count_lost()));
             }
         }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tessera_api::limits::ANSWER_BYTES_MAX;
+use tessera_model::SCANNED_ENTRIES_MAX;
 use tessera_node::Handle;
 use tessera_protocol::{Body, flow};
 use tokio::sync::Notify;
@@ -14,12 +16,11 @@ use tokio::time::timeout;
 use crate::Caller;
 use crate::queues::Queues;
 
-/// A read that asks for no more rows, as a statement does, is a short transaction. So is one that should find no more bytes.
+/// A read that asks for no more rows, as a statement does, is a short transaction. So is one that should cost no more than those.
 const SMALL_ROWS_MAX: usize = 50;
-const SMALL_BYTES_MAX: usize = 8 << 10;
-/// What a connection's first scan is expected to find for each row of its limit.
-const FIRST_ROW_BYTES: f64 = 256.0;
-/// That falls by one part in this many with each smaller answer.
+const ROW_COST: f64 = flow::LargeReads::cost(1, 256);
+const COST_MAX: f64 = flow::LargeReads::cost(SCANNED_ENTRIES_MAX, ANSWER_BYTES_MAX);
+/// What is expected of a scan falls by one part in this many with each smaller answer.
 const MEMORY: f64 = 4.0;
 /// The first in the line looks this often whether the share has grown.
 const PAUSE_MAX: Duration = Duration::from_millis(20);
@@ -40,13 +41,14 @@ struct Shared {
 pub struct Turn {
     reads: LargeReads,
     read: flow::LargeRead,
-    /// Of its answer, once that is known.
-    pub bytes: usize,
+    /// The [cost](flow::LargeReads::cost) of its answer, once that is known.
+    pub cost: f64,
 }
 
 /// Guesses how large the answers to one connection's scans will be, by its last ones.
 pub struct Forecast {
-    row_bytes: f64,
+    /// For each row of a limit.
+    row_cost: f64,
 }
 
 impl LargeReads {
@@ -61,15 +63,15 @@ impl LargeReads {
     }
 
     /// Returns when the read may begin. A connection should have only one waiting here.
-    pub async fn turn(&self, caller: &Caller, expected_bytes: usize) -> Turn {
+    pub async fn turn(&self, caller: &Caller, expected_cost: f64) -> Turn {
         let Shared { node, callers, line, budget, ended } = &*self.0;
         let _first = callers.first(caller).await;
         let _head = line.lock().await;
         loop {
             let (share, now) = node.share_of_large_reads();
-            let begun = budget.lock().begin(expected_bytes, share, now);
+            let begun = budget.lock().begin(expected_cost, share, now);
             match begun {
-                Ok(read) => return Turn { reads: self.clone(), read, bytes: 0 },
+                Ok(read) => return Turn { reads: self.clone(), read, cost: 0.0 },
                 Err(wait) => _ = timeout(wait.min(PAUSE_MAX), ended.notified()).await,
             }
         }
@@ -78,25 +80,25 @@ impl LargeReads {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.reads.0.budget.lock().end(self.read, self.bytes);
+        self.reads.0.budget.lock().end(self.read, self.cost);
         self.reads.0.ended.notify_one();
     }
 }
 
 impl Forecast {
     pub fn new() -> Self {
-        Self { row_bytes: FIRST_ROW_BYTES }
+        Self { row_cost: ROW_COST }
     }
 
     /// `None` unless it is a large read.
-    pub fn large_bytes(&self, request: &Body) -> Option<usize> {
-        let bytes = (self.row_bytes * rows_of(request)? as f64) as usize;
-        (bytes > SMALL_BYTES_MAX).then_some(bytes.min(tessera_api::limits::ANSWER_BYTES_MAX))
+    pub fn large_cost(&self, request: &Body) -> Option<f64> {
+        let cost = self.row_cost * rows_of(request)? as f64;
+        (cost > ROW_COST * SMALL_ROWS_MAX as f64).then_some(cost.min(COST_MAX))
     }
 
-    pub fn learn(&mut self, request: &Body, bytes: usize) {
+    pub fn learn(&mut self, request: &Body, cost: f64) {
         if let Some(rows) = rows_of(request) {
-            self.row_bytes = (bytes as f64 / rows as f64).max(self.row_bytes - self.row_bytes / MEMORY);
+            self.row_cost = (cost / rows as f64).max(self.row_cost - self.row_cost / MEMORY);
         }
     }
 }

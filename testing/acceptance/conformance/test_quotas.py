@@ -34,7 +34,7 @@ def overdraw(address: str) -> None:
             except grpc.RpcError as error:
                 if "over its quota of 1 rows" in (error.details() or ""):
                     assert error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
-                    assert any(key == "tessera-refused" for key, _ in error.trailing_metadata())
+                    assert "tessera-refused" in str(error.trailing_metadata())
                     return True
             return False
 

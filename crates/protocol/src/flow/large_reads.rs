@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use tessera_model::Instant;
 
-/// What a read costs beside its answer, and what a byte of that costs. Both are for all the nodes that work on it.
+/// What a read costs beside its answer, and what a row and a byte of that cost. These are for all the nodes that work on it.
 const SECONDS_PER_READ: f64 = 1e-3;
-const SECONDS_PER_BYTE: f64 = 25e-9;
+const SECONDS_PER_ROW: f64 = 5e-6;
+const SECONDS_PER_BYTE: f64 = 5e-9;
 /// So much time of the share is saved up, since timers are late.
 const SAVED_SECONDS: f64 = 0.002;
 /// A read keeps the next waiting no longer than this, however large it was.
@@ -39,9 +40,14 @@ pub struct LargeRead {
 }
 
 impl LargeReads {
-    /// Begins a read whose answer should take so many bytes. Or says how long it must wait, unless another ends or the `share`
+    /// Of an answer.
+    pub const fn cost(rows: usize, bytes: usize) -> f64 {
+        SECONDS_PER_ROW * rows as f64 + SECONDS_PER_BYTE * bytes as f64
+    }
+
+    /// Begins a read whose answer should [cost](Self::cost) so much. Or says how long it must wait, unless another ends or the `share`
     /// changes, which is [`Capacity::large_reads`](super::Capacity::large_reads) for all lanes.
-    pub fn begin(&mut self, expected_bytes: usize, share: f64, now: Instant) -> Result<LargeRead, Duration> {
+    pub fn begin(&mut self, expected: f64, share: f64, now: Instant) -> Result<LargeRead, Duration> {
         let seconds = (now - std::mem::replace(&mut self.paid_at, now)).as_secs_f64();
         self.debt = match share.is_finite() {
             true => (self.debt - seconds * share).clamp(-SAVED_SECONDS * share, DEBT_SECONDS_MAX * share),
@@ -55,35 +61,32 @@ impl LargeReads {
         {
             return Err(oldest + STUCK - now);
         }
-        let read = LargeRead { number: self.begun, paid: cost(expected_bytes) };
+        let read = LargeRead { number: self.begun, paid: SECONDS_PER_READ + expected };
         (self.begun, self.debt) = (self.begun + 1, self.debt + read.paid);
         self.under_way.insert(read.number, (now, read.paid));
         Ok(read)
     }
 
-    pub fn end(&mut self, read: LargeRead, bytes: usize) {
+    pub fn end(&mut self, read: LargeRead, cost: f64) {
         self.under_way.remove(&read.number);
-        self.debt += cost(bytes) - read.paid;
+        self.debt += SECONDS_PER_READ + cost - read.paid;
     }
-}
-
-fn cost(bytes: usize) -> f64 {
-    SECONDS_PER_READ + SECONDS_PER_BYTE * bytes as f64
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// They cost a hundredth of a second.
-    const BYTES: usize = 360_001;
+    /// With that a read costs a hundredth of a second.
+    const USUAL: f64 = LargeReads::cost(1500, 300_001);
+    const LARGEST: f64 = LargeReads::cost(20_000, 4 << 20);
 
-    /// How many of an endless line begin in ten seconds. Each ends at once with `bytes`, or never.
-    fn begun(share: f64, expected_bytes: usize, bytes: Option<usize>) -> usize {
+    /// How many of an endless line begin in ten seconds. Each ends at once with `cost`, or never.
+    fn begun(share: f64, expected: f64, cost: Option<f64>) -> usize {
         let mut reads = LargeReads::default();
         let begins = |millis: &u64| {
-            let read = reads.begin(expected_bytes, share, Instant(0) + Duration::from_millis(*millis));
-            read.ok().zip(bytes).into_iter().for_each(|(read, bytes)| reads.end(read, bytes));
+            let read = reads.begin(expected, share, Instant(0) + Duration::from_millis(*millis));
+            read.ok().zip(cost).into_iter().for_each(|(read, cost)| reads.end(read, cost));
             read.is_ok()
         };
         (0..10_000).filter(begins).count()
@@ -91,20 +94,20 @@ mod tests {
 
     #[test]
     fn reads_get_their_share_by_their_true_size_whatever_was_expected() {
-        for expected_bytes in [0, BYTES, 4 << 20] {
-            assert!((99..=101).contains(&begun(0.1, expected_bytes, Some(BYTES))));
-            assert!((499..=501).contains(&begun(0.5, expected_bytes, Some(BYTES))));
+        for expected in [0.0, USUAL, LARGEST] {
+            assert!((99..=101).contains(&begun(0.1, expected, Some(USUAL))));
+            assert!((499..=501).contains(&begun(0.5, expected, Some(USUAL))));
         }
-        assert_eq!(begun(f64::INFINITY, 4 << 20, Some(4 << 20)), 10_000);
+        assert_eq!(begun(f64::INFINITY, LARGEST, Some(LARGEST)), 10_000);
     }
 
     #[test]
     fn an_idle_node_has_only_so_many_under_way_and_those_that_are_stuck_make_room() {
-        assert_eq!(begun(f64::INFINITY, BYTES, None), 100);
+        assert_eq!(begun(f64::INFINITY, USUAL, None), 100);
     }
 
     #[test]
     fn the_largest_reads_go_on_at_the_least_share() {
-        assert_eq!(begun(0.01, 4 << 20, Some(4 << 20)), 5);
+        assert_eq!(begun(0.01, LARGEST, Some(LARGEST)), 5);
     }
 }

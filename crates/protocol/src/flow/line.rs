@@ -84,6 +84,11 @@ impl<T> Line<T> {
         self.classes.is_empty()
     }
 
+    /// It is empty, and none of its classes has lately stood.
+    pub fn is_blank(&self) -> bool {
+        self.classes.is_blank()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         let classes = self.classes.queues().flat_map(Turns::queues);
         classes.flat_map(|class| &class.waiting).map(|waiting| &waiting.requests)
@@ -173,7 +178,7 @@ impl<T> Waiting<T> {
         self.count + self.bytes / BYTES_PER_COST
     }
 
-    fn is_late(&self, now: Instant, service_time: Duration, patience: Duration) -> bool {
+    pub(super) fn is_late(&self, now: Instant, service_time: Duration, patience: Duration) -> bool {
         let longest_wait = |timeout: Duration| {
             timeout.saturating_sub((service_time * SERVICE_MARGIN).max(timeout / RESERVE_DIVISOR))
         };

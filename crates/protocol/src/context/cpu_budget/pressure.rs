@@ -14,7 +14,7 @@ use crate::context::gauges::moving_mean;
 pub(super) const SHARE_MIN: f64 = 0.1;
 /// The same for large reads, and for each of a node's lanes. They also hold up writers in a way that no wait here shows.
 const LARGE_READS_SHARE_MIN: f64 = 0.05;
-const LARGE_READS_SHARE_MAX: f64 = 0.25;
+const LARGE_READS_SHARE_MAX: f64 = 0.1;
 /// A hop passes about so many threads that each wait for a core.
 const THREADS_PER_HOP: u32 = 2;
 

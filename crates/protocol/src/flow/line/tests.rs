@@ -151,6 +151,21 @@ fn connections_that_have_gone_are_forgotten() {
     }
     while line.next(at(1), Duration::ZERO, &mut late).is_some() {}
     line.sweep(at(1000), Duration::ZERO, &mut late);
-    assert!(line.classes.is_blank());
+    assert!(line.is_blank());
     assert_eq!((late.len(), line.requests(), line.bytes()), (500, 0, 0));
+}
+
+#[test]
+fn once_a_line_has_cleared_prompt_requests_begin_as_they_came() {
+    let mut intake = intake([]);
+    let mut order = |now, capacity| {
+        for caller in [1, 1, 2] {
+            let party = Party { caller, connection: 0 };
+            assert!(intake.push(Waiting { requests: caller, party, ..request(now, None) }).is_empty());
+        }
+        turn(&mut intake, now, capacity)[0].clone()
+    };
+    assert_eq!(order(1, FULL), []);
+    assert_eq!(order(11, ROOMY), [1, 2, 1, 2, 1, 1]);
+    assert_eq!(order(12, ROOMY), [1, 1, 2]);
 }

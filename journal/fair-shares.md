@@ -42,6 +42,9 @@ made turns of 23 ms, since its rows pass through the core thread of two replicas
 | the newest first, as in other lines | Not built. Readers in a closed loop would have a few get every page, and the rest none. |
 | shorter pages than were asked for | Not built. The contract lists the reasons for which a scan stops early. |
 
+**Left open.** A scan of up to 50 rows takes no turn, however large its values. At the lowest priority on a full machine, `answers_that_nobody_reads_are_bounded` failed under such scans in two runs of three, and with the old build in one of two.
+It passed twice on cores of its own. The forecast of a connection's answers could decide for short scans too.
+
 ## Lines
 
 A line's classes took turns by their kind of timeout. They now do so by caller, and within a caller by connection and timeout. Without TLS a caller is an address, so two programs behind one balancer still take turns by their connections.
@@ -72,6 +75,8 @@ A thread of its own now takes the snapshot, and the writer takes any that are le
 |---|---|---|
 | before | 741, 399, 229, 477 | over 1% were given up in each |
 | after | 274, 311, 328, 340 | 303, 358, 391, 354 |
+
+The script itself, with stages of 8 s, then gave the statements a p99 of 8,585 ms in both stages of release 0.9.0. With this build it was 35 before `finalize`, and 59, 43 and 62 after, at most 13 ms above the transfers'.
 
 A scan whose span has more unstored rows than it may bring still waits for the store.
 

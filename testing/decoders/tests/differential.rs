@@ -8,7 +8,8 @@ use tessera_api::decode::transact_request;
 use tessera_api::limits::{REQUEST_BYTES_MAX, STEPS_MAX, VALUE_BYTES_MAX};
 use tessera_decoders::{reads_as_prost_does, writes_as_prost_does};
 use tessera_model::{
-    Action, Answer, Epoch, Failure, Key, OperationResult, Outcome, RangeId, Row, Value, Verdict, Version,
+    Action, Answer, Epoch, Expiry, Failure, Key, OperationResult, Outcome, RangeId, Row, Value, Verdict,
+    Version,
 };
 
 /// What a field holds. A message has its fields from number 1 on, and how many of them it usually gets.
@@ -27,7 +28,9 @@ const GUARD: Type = Message(&[Text, Number, Text, Number, Number, Text, Text, Nu
 const KEY: Type = Message(&[Text], 1);
 const PAIR: Type = Message(&[Text, Text], 2);
 const SCAN: Type = Message(&[Text, Text, Number, Number], 4);
-const OPERATION: Type = Message(&[KEY, SCAN, PAIR, KEY, Message(&[Text, Number, Number], 3), PAIR], 1);
+const TIMED_PUT: Type = Message(&[Text, Text, Number, Number], 3);
+const OPERATION: Type =
+    Message(&[KEY, SCAN, PAIR, KEY, Message(&[Text, Number, Number], 3), PAIR, TIMED_PUT], 1);
 const TRANSACTION: Type = Message(&[ID, GUARD, OPERATION], 2);
 const BATCH: Type = Message(&[Message(&[Number, TRANSACTION, Number, Number], 3)], 1);
 
@@ -152,7 +155,10 @@ fn answers_are_written_as_prost_writes_them() {
     let text = |random: &mut Rng| vec![random.u8(..); random.usize(..20_000) >> random.u8(..20)];
     let result = |random: &mut Rng| {
         let (count, more) = (random.usize(..3), random.bool());
-        let entry = |_| (Key::new(text(random)), Row::new(Value::new(text(random)), version(random)));
+        let entry = |_| {
+            let expiry = Expiry::from_unix_ms(if random.bool() { 0 } else { random.u64(..) });
+            (Key::new(text(random)), Row { expiry, ..Row::new(Value::new(text(random)), version(random)) })
+        };
         OperationResult { entries: (0..count).map(entry).collect(), more }
     };
     for _ in 0..5000 {

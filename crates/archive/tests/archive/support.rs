@@ -74,7 +74,10 @@ pub fn put(at: u64, key: &str, value: &str) -> Write {
 }
 
 pub fn row(write: &Write) -> (Cell, Row) {
-    (write.cell.clone(), Row::new(write.value.clone().unwrap(), write.version))
+    (
+        write.cell.clone(),
+        Row { value: write.value.clone().unwrap(), version: write.version, expiry: write.expiry },
+    )
 }
 
 pub fn store(archive: &Archive, sealed: Result<Sealed>) -> String {

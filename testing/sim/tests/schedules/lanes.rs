@@ -72,6 +72,27 @@ fn a_few_full_bundles_are_worth_a_fork_and_a_few_lone_writes_are_not() {
     }
 }
 
+/// `L-by-arrival`. The later share comes first. The lanes take both in a fork, and then without one.
+#[test]
+fn rivals_that_share_a_turn_both_keep_the_fast_path() {
+    for lanes in [LanePlan::Fixed(3), LanePlan::Sparing(3, 1000)] {
+        let mut cluster = Script::with(Plan { lanes, ..three_lanes() });
+        [4, 5].into_iter().for_each(|machine| commit_abreast(&mut cluster, machine));
+        let slow_paths = cluster.count(Event::SlowPath);
+        (1..=3).for_each(|machine| cluster.pause(machine, ms(3)));
+        let late = cluster.hold(|parcel| parcel.from.0 == 4);
+        let calls = [4, 5].map(|machine| {
+            let call = cluster.append(machine, &["k0"]);
+            cluster.run_for(ms(1));
+            call
+        });
+        cluster.lift(late);
+        calls.into_iter().for_each(|call| assert!(cluster.await_reply(call).is_ok()));
+        assert_eq!(cluster.count(Event::SlowPath), slow_paths);
+        cluster.finish();
+    }
+}
+
 /// `L-unsynced`.
 #[test]
 fn the_votes_of_every_lane_wait_for_the_one_sync() {

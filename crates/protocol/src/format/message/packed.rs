@@ -213,6 +213,12 @@ impl<'a> Packed<'a> {
         (kind::WITNESSED..=kind::TO_SHARE).contains(&self.head[0]).then(|| self.id())
     }
 
+    /// The attempt whose share it brings for a vote.
+    #[inline(always)]
+    pub fn offered(self) -> Option<AttemptId> {
+        (self.head[0] == kind::PRE_ACCEPT).then(|| self.id().attempt)
+    }
+
     /// That of the replica which it is for. The rest of a [`Message::Range`] begins with 1, and then has it.
     #[inline(always)]
     pub fn generation(self) -> Option<GenerationId> {

@@ -175,10 +175,10 @@ impl Dispatcher {
 
     fn judge_nodes(&mut self, elapsed: Duration) {
         for call in self.calls.values() {
-            call.open.iter().for_each(|&(link, _)| self.links[link].health.owes = true);
+            call.open.iter().for_each(|&(link, _)| self.links[link].health.owed += 1);
         }
         for link in &mut self.links.all {
-            if let Some(number) = link.health.tick(elapsed, self.pace.quiet(), self.now) {
+            if let Some(number) = link.health.tick(elapsed, &self.pace, self.now) {
                 let request = link.probe_body(&self.links.routing, &self.prefixes, number);
                 link.probe = Some((number.into(), request));
             }

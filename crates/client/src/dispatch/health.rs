@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::pace::Pace;
+
 /// The weight of one answer in the running share of failures.
 const FAILURE_WEIGHT: f32 = 1.0 / 32.0;
 const PROMPT_PROBES_NEEDED: u32 = 3;
@@ -30,14 +32,16 @@ pub(super) enum Standing {
 
 pub(super) struct Health {
     pub standing: Standing,
-    /// A request is waiting for it, as of this tick.
-    pub owes: bool,
+    /// How many requests are waiting for it, as of this tick.
+    pub owed: u32,
     /// A request would have gone to it since the last probe.
     pub wanted: bool,
     pub has_answered: bool,
     /// It is in the middle of a large answer.
     pub is_sending: bool,
     /// How long it has owed answers and given none.
+    gap: Duration,
+    /// The part of that which is unusual. The fewer calls a node has, the further apart its answers are.
     silence: Duration,
     failure_share: f32,
     /// Doubles with each relapse, so that a node that passes probes but fails work is tried rarely.
@@ -58,10 +62,11 @@ impl Health {
     pub fn new(now: Instant) -> Self {
         Self {
             standing: Standing::Trusted,
-            owes: false,
+            owed: 0,
             wanted: false,
             has_answered: false,
             is_sending: false,
+            gap: Duration::ZERO,
             silence: Duration::ZERO,
             failure_share: 0.0,
             penalty: PENALTY_MIN,
@@ -98,7 +103,7 @@ impl Health {
 
     pub fn heard(&mut self) {
         (self.has_answered, self.fruitless_probes) = (true, 0);
-        self.silence = Duration::ZERO;
+        (self.gap, self.silence) = (Duration::ZERO, Duration::ZERO);
         self.standing = self.standing.min(Standing::Shunned);
     }
 
@@ -127,8 +132,10 @@ impl Health {
     }
 
     /// Returns the number of a probe, if one is to be sent now.
-    pub fn tick(&mut self, elapsed: Duration, quiet: Duration, now: Instant) -> Option<u32> {
-        self.silence = if std::mem::take(&mut self.owes) { self.silence + elapsed } else { Duration::ZERO };
+    pub fn tick(&mut self, elapsed: Duration, pace: &Pace, now: Instant) -> Option<u32> {
+        let (owed, quiet) = (std::mem::take(&mut self.owed), pace.quiet());
+        self.gap = if owed > 0 { self.gap + elapsed } else { Duration::ZERO };
+        self.silence = self.gap.saturating_sub(pace.usual_gap(owed));
         if self.silence >= quiet {
             self.shun(now);
             self.standing = self.standing.max(Standing::Silent);

@@ -97,7 +97,12 @@ impl Pace {
         (4 * self.median).min(HEDGE_MAX).max(self.slow)
     }
 
-    /// A node that answers nothing at all for this long has gone quiet.
+    /// The time between the answers of a node that has so many calls.
+    pub fn usual_gap(&self, calls: u32) -> Duration {
+        self.median.min(HEDGE_MAX) / calls.max(1)
+    }
+
+    /// A node that answers nothing at all for this much longer has gone quiet.
     pub fn quiet(&self) -> Duration {
         self.slow + self.median.min(HEDGE_MAX)
     }

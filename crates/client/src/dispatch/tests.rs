@@ -51,6 +51,7 @@ struct Node {
     /// With when they came.
     inbox: Vec<(Tagged, u32)>,
     requests: usize,
+    probes: usize,
 }
 
 type Ending = Result<(), Undecided>;
@@ -81,6 +82,7 @@ impl World {
             conduct,
             inbox: vec![],
             requests: 0,
+            probes: 0,
         });
         let (nodes, start) = (nodes.collect(), Instant::now());
         let dispatcher = Dispatcher::new(&[], routing, &Options::default(), start);
@@ -102,7 +104,8 @@ impl World {
         let mut world = Self::new([hidden; 3]);
         let routing = world.dispatcher.links.routing.clone();
         world.dispatcher = Dispatcher::new(&["balancer:1".into()], routing, &Options::default(), world.start);
-        let connection = |link| Node { link: LinkId(link), conduct: PROMPT, inbox: vec![], requests: 0 };
+        let connection =
+            |link| Node { link: LinkId(link), conduct: PROMPT, inbox: vec![], requests: 0, probes: 0 };
         world.nodes.extend((3..6).map(connection));
         world
     }
@@ -154,6 +157,7 @@ impl Node {
         while let Some(batch) = dispatcher.poll_batch(self.link) {
             let batch = Requests::decode(batch.bytes()).unwrap();
             self.requests += batch.requests.iter().filter(|request| !is_probe(request.tag)).count();
+            self.probes += batch.requests.iter().filter(|request| is_probe(request.tag)).count();
             self.inbox.extend(batch.requests.into_iter().map(|request| (request, ms)));
         }
         let committed = pb::Outcome { verdict: pb::Verdict::Committed.into(), ..Default::default() };
@@ -205,6 +209,22 @@ fn a_frozen_node_is_left_at_once_and_used_again_when_it_thaws() {
         assert_eq!(world.run(100, requests_per_ms)[1..], [0, 0]);
         assert!(world.longest_wait_ms() <= 55);
     }
+}
+
+#[test]
+fn a_node_with_one_call_at_a_time_is_probed_only_once_that_is_late() {
+    let mut world = World::new([Conduct::Answers(60); 3]);
+    world.run(200, 1);
+    world.run(100, 0);
+    world.nodes[0].probes = 0;
+    for _ in 0..20 {
+        world.run(1, 1);
+        world.run(99, 0);
+    }
+    assert_eq!(world.nodes[0].probes, 0);
+    world.nodes[0].conduct = Conduct::Frozen;
+    world.run(1, 1);
+    assert!(world.longest_wait_ms() <= 220);
 }
 
 #[test]

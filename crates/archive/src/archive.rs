@@ -12,6 +12,7 @@ use tokio::runtime::Runtime;
 
 use crate::bucket::{Bucket, Listed, READS_MAX};
 use crate::error::{OnProblem, require};
+use crate::fence::ReadFences;
 use crate::format::head::{Contents, Head, Object, Part, Slice, Stored};
 use crate::format::{self, name};
 use crate::label::Label;
@@ -78,6 +79,7 @@ pub struct Archive {
     threads: Arc<Threads>,
     cluster: ClusterId,
     pub(crate) period_nanos: Arc<AtomicU64>,
+    pub(crate) read_fences: Arc<ReadFences>,
 }
 
 /// Ends without waiting, since a request to a dead mount may never return.
@@ -131,6 +133,7 @@ impl Archive {
             progress: Arc::default(),
             threads: Threads(Some(runtime)).into(),
             cluster: label.cluster,
+            read_fences: Arc::default(),
             period_nanos: Arc::new(label.period_nanos.get().into()),
         })
     }
@@ -234,14 +237,20 @@ impl Archive {
 
     fn each_head(
         &self,
-        listed: Vec<Listed>,
+        mut listed: Vec<Listed>,
         on_problem: OnProblem,
         mut take: impl FnMut(Arc<Object>, Contents),
     ) -> Result<()> {
+        if listed.is_empty() {
+            return Ok(());
+        }
+        let fences = self.fences()?;
+        listed.retain(|object| !fences.shut_out(&object.name));
         let mut heads =
             stream::iter(listed).map(|object| self.head_unless_deleted(object)).buffered(READS_MAX);
         while let Some(head) = self.wait(heads.next()) {
             match head {
+                Ok(Some((_, Contents::Part(part)))) if fences.void(&part.0) => {}
                 Ok(Some((object, contents))) => take(object, contents),
                 Ok(None) => {}
                 Err(error) => on_problem(error)?,

@@ -20,6 +20,10 @@ pub enum NoteKind {
     Closed,
     /// Its number is the oldest time that a [node](crate::Debtor) may yet ship. The node keeps replacing it.
     Owed,
+    /// Says which objects no longer count after a [recovery](crate::fence). Since cluster version 10, as is the next.
+    Fence,
+    /// The evidence or the draft of a recovery, which may hold rows. Its number is the time of that recovery's plan.
+    Recovery,
 }
 
 /// Names a note.
@@ -38,6 +42,8 @@ impl NoteKind {
             Self::Plan => "notes/plan",
             Self::Pruned => "notes/pruned",
             Self::Closed => "notes/closed",
+            Self::Fence => "notes/fence",
+            Self::Recovery => "notes/recovery",
             // Nodes may not delete below `notes/`. The dot keeps it apart from the periods.
             Self::Owed => "slices/.owed",
         }

@@ -125,6 +125,7 @@ impl Archive {
             self.delete(unneeded.map(|slices| &*slices[0].object), &mut pruned)?;
         }
         noted.or_else(|_| note())?;
+        self.prune_recoveries(before)?;
         Ok(pruned)
     }
 

@@ -3,6 +3,7 @@
 //! A change may be drafted on a later map than its author saw. So it names what it is about, and leaves none of that to be looked up then.
 
 mod findings;
+mod loss;
 mod majority;
 mod members;
 mod ranges;
@@ -16,7 +17,7 @@ use tessera_model::{Epoch, GenerationId, Key, NodeId, RangeId, Timestamp};
 use self::majority::IsFit;
 use super::{
     Address, Boundary, Candidate, Cause, Condition, Delta, Destination, Edit, Gauge, Health, Labels, Map,
-    Member, Pair, Quota, Range, Reason, Replacement, SettingsChange, Standing, Step, Usage,
+    Member, Pair, Quota, Range, Reason, Replacement, SettingsChange, Stage, Standing, Step, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +141,8 @@ pub enum Change {
     Gather(Key, u8),
     /// An admin gives the caller this quota, or with an empty one takes it away. Since version 10.
     Quota(String, Quota),
+    /// An operator takes the recovery of lost ranges to its next stage. Since version 10.
+    Recover(Box<Stage>),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -203,6 +206,16 @@ pub enum Refusal {
     TooManyRevoked,
     #[error("the list of quotas is full; take some off with `tessera quota remove`")]
     TooManyQuotas,
+    #[error("only a cluster with a backup can recover a lost range")]
+    NoArchive,
+    #[error("every range keeps its majority without those nodes, and is repaired by itself")]
+    NothingLost,
+    #[error(
+        "the system range has lost its majority, which cannot be recovered; restore a new cluster from the archive"
+    )]
+    LostSystemRange,
+    #[error("range {0} is lost; finish `tessera range recover` first")]
+    Recovering(RangeId),
 }
 
 impl Map {
@@ -258,7 +271,8 @@ impl Draft {
     /// What the change would make of this draft, with only its own edits.
     fn trial(&self, change: &Change) -> Result<Self, Refusal> {
         let mut trial = Self { map: self.map.clone(), edits: vec![], published: self.published };
-        trial.apply(change).map(|()| trial)
+        trial.apply(change)?;
+        trial.spare_lost_ranges(&self.map, change).map(|()| trial)
     }
 
     fn apply(&mut self, change: &Change) -> Result<(), Refusal> {
@@ -319,6 +333,7 @@ impl Draft {
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
             Change::Expire { from, to } => self.expire(from, to),
+            Change::Recover(ref stage) => self.recover(stage),
             Change::Finalize { version, last_node } => self.finalize(version, last_node),
         }
     }
@@ -328,6 +343,7 @@ impl Draft {
             return Err(Refusal::Outdated);
         }
         self.map.header.horizon = to;
+        self.forget_old_recoveries();
         Ok(())
     }
 

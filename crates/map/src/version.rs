@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
 use crate::quotas::Quotas;
-use crate::{ArchiveSetting, AutoLimits, Change, HotKey, Map, Refusal, Restored, Revoked, Settings};
+use crate::{
+    ArchiveSetting, AutoLimits, Change, HotKey, Loss, Map, Recovery, Refusal, Restored, Revoked, Settings,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClusterVersion {
@@ -103,6 +105,8 @@ pub(crate) struct V10 {
     pub auto_limits: AutoLimits,
     pub hot_keys: Arc<[HotKey]>,
     pub quotas: Quotas,
+    pub loss: Option<Arc<Loss>>,
+    pub recoveries: Arc<[Recovery]>,
 }
 
 impl V10 {
@@ -111,6 +115,8 @@ impl V10 {
         Self {
             since,
             auto_limits: AutoLimits::of(&settings.autopilot),
+            loss: None,
+            recoveries: Arc::default(),
             hot_keys: Arc::default(),
             quotas: Quotas::default(),
         }

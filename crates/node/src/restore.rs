@@ -1,5 +1,7 @@
 //! A candidate's part in a restore: it loads its ranges from an archive into sealed copies, before its cluster is founded (C7).
 //!
+//! A member does the same for a range that is to take the place of a lost one (D4).
+//!
 //! Whoever restores repeats the same order until all is loaded, so nothing but the copies has to outlast a process.
 
 mod loader;
@@ -9,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::Scope;
 
 use parking_lot::Mutex;
-use tessera_map::{ClusterVersion, Restored};
+use tessera_map::{ClusterVersion, Map, Restored};
 use tessera_model::{CopyId, Span};
 use tessera_protocol::Node;
 use tessera_protocol::backup::FirstCopy;
@@ -30,6 +32,21 @@ pub struct LoadOrder {
     pub ranges: Vec<RangeToLoad>,
     /// That at which the cluster will begin.
     pub version: ClusterVersion,
+}
+
+impl LoadOrder {
+    /// Whether it is for the map's own archive, and for ranges whose recovery an operator has accepted.
+    fn recovers(&self, map: &Map) -> bool {
+        let is_accepted = map.loss().is_some_and(|loss| loss.accepted.is_some());
+        let is_recovered = |RangeToLoad { span, .. }: &RangeToLoad| {
+            is_accepted && map.lost_ranges().any(|lost| lost.span == *span)
+                || map.recovered_at(span) == Some(self.cut.at)
+        };
+        self.cut.source == map.cluster()
+            && map.archive().is_some_and(|archive| archive.destination.url == self.url)
+            && !self.ranges.is_empty()
+            && self.ranges.iter().all(is_recovered)
+    }
 }
 
 #[derive(PartialEq)]
@@ -97,6 +114,8 @@ struct Load {
 enum Job {
     Load(Arc<Load>),
     DiscardAllBut(Vec<CopyId>),
+    /// The protocol has taken this copy over.
+    LetGo(CopyId),
 }
 
 /// The core thread's end, for one incarnation.
@@ -105,6 +124,8 @@ pub struct Restore<'scope, 'env> {
     load: Option<Arc<Load>>,
     /// The copies that the protocol knows of. `None` if the store has none at all.
     offered: Option<Vec<CopyId>>,
+    /// All that it has given to a member. The store may need those files for long, so no later order may use their ids.
+    handed_over: Vec<CopyId>,
 }
 
 impl<'scope, 'env> Restore<'scope, 'env> {
@@ -120,14 +141,25 @@ impl<'scope, 'env> Restore<'scope, 'env> {
         let (offered, loader) =
             ((!left.is_empty()).then(Vec::new), Loader::new(options, revoked, store, left));
         let work = move |jobs: Vec<Job>| jobs.into_iter().for_each(|job| loader.run(job));
-        Ok(Self { thread: Workers::in_order(scope, "restore", 1, work), load: None, offered })
+        Ok(Self {
+            thread: Workers::in_order(scope, "restore", 1, work),
+            load: None,
+            offered,
+            handed_over: vec![],
+        })
     }
 
     /// A failure is told once, and the same order is then tried again.
     pub fn load(&mut self, node: &mut Node, order: LoadOrder) -> Result<LoadStatus, LoadError> {
-        let token = node.candidate().ok_or(LoadError::HasCluster)?.token;
+        let token = node.candidate().map(|candidate| candidate.token);
+        if node.map().is_some_and(|map| !order.recovers(map)) {
+            return Err(LoadError::HasCluster);
+        }
         let load = match &self.load {
             Some(load) if load.order == order => load.clone(),
+            _ if order.ranges.iter().any(|range| self.handed_over.contains(&range.copy)) => {
+                return Err(LoadError::CalledOff);
+            }
             _ => {
                 self.call_off();
                 let (is_called_off, bytes, copies, failure) = Default::default();
@@ -137,9 +169,21 @@ impl<'scope, 'env> Restore<'scope, 'env> {
             }
         };
         let copies = load.copies.lock().clone();
-        let status = LoadStatus { token, ranges: copies.len(), bytes: load.bytes.load(Relaxed) };
-        self.offered = Some(copies.iter().map(|copy| copy.id).collect());
-        node.set_first_copies(copies);
+        let status = LoadStatus {
+            token: token.unwrap_or_default(),
+            ranges: copies.len(),
+            bytes: load.bytes.load(Relaxed),
+        };
+        if token.is_some() {
+            self.offered = Some(copies.iter().map(|copy| copy.id).collect());
+            node.set_first_copies(copies);
+        } else {
+            for copy in Vec::from_iter(copies.into_iter().filter(|it| !self.handed_over.contains(&it.id))) {
+                self.handed_over.push(copy.id);
+                self.thread.give([Job::LetGo(copy.id)])?;
+                node.offer_recovered_copy(copy);
+            }
+        }
         let failure = load.failure.lock().take();
         failure.inspect(|_| self.call_off()).map_or(Ok(status), Err)
     }

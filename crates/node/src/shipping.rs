@@ -16,6 +16,7 @@ mod parking;
 mod parts;
 mod settings;
 mod slices;
+mod unresolved;
 mod yielding;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -44,7 +44,7 @@ impl Rule {
         let rule = match path.rsplit_once('/').unwrap_or_default() {
             ("/tessera.v1.Store", _) => return (Self::Store, REQUEST_BATCH_BYTES_MAX),
             ("/tessera.v1.Snapshots", _) => Self::Snapshots,
-            ("/tessera.v1.Admin", method @ ("Found" | "Load" | "Mend")) => {
+            ("/tessera.v1.Admin", method @ ("Found" | "Load" | "Mend" | "Change" | "Testify")) => {
                 return (Self::of_admin(method), ADMIN_BYTES_MAX);
             }
             ("/tessera.v1.Admin", method) => Self::of_admin(method),
@@ -70,6 +70,7 @@ impl Rule {
             "Overrule" => Self::Action(One, |it| Ok(overrule::describe(&Message::decode(it)?))),
             "ReadStored" => Self::Action(Many, |_| Ok("range mend, reading rows".into())),
             "Mend" => Self::Action(One, |it| Ok(mending::describe(&Message::decode(it)?))),
+            "Testify" => Self::Action(Many, |_| Ok("range recover, asking for attempts and writes".into())),
             "Purge" => Self::Action(One, |it| Ok(purge::describe(&Message::decode(it)?))),
             "ProbeArchive" => Self::Action(One, |it| Ok(archive::describe_probe(Message::decode(it)?))),
             "Compare" => Self::Action(Many, |_| Ok("check".into())),

@@ -17,6 +17,7 @@ use anyhow::Result;
 use tessera_archive::Checkpoint;
 
 pub use self::access::{Access, Counts, Source, exit_of, to_stdout};
+pub use self::confirm::wait_until_confirmed;
 pub use self::health::ArchiveStatus;
 pub use self::last_copy::{check_disowning, check_loss, check_removal, warn_of_unshipped_writes};
 pub use self::newest::newest;

@@ -117,6 +117,9 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
         let replica = reports.get(&node)?.ranges.iter().find(|replica| replica.range == id.0)?;
         Some(replica.condition())
     };
+    if map.is_lost(range) {
+        return vec![format!("range {id} is being recovered; see `tessera status`")];
+    }
     let mut trouble = vec![];
     let votes = |node| {
         matches!(
@@ -133,8 +136,13 @@ fn range_trouble(map: &Map, range: &Range, reports: &Reports) -> Vec<String> {
             !replica.awaited.is_empty()
                 || matches!(replica.condition(), pb::Condition::Halted | pb::Condition::Disputed)
         };
-        let remedy =
-            if replicas.any(needs_word) { "see the alarms" } else { "it goes on when they are back" };
+        let remedy = if replicas.any(needs_word) {
+            "see the alarms"
+        } else if map.archive().is_some() && map.version().has_recovery() && !range.is_system() {
+            "it goes on when they are back; if their disks are gone, see `tessera range recover`"
+        } else {
+            "it goes on when they are back"
+        };
         trouble.push(format!("range {id} has no majority without {missing}; {remedy}"));
     }
     for holder in range.holders().into_iter().filter(|&holder| !range.is_learner(holder)) {

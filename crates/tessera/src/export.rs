@@ -1,6 +1,6 @@
 //! `tessera export`: every row at one moment, from an archive.
 
-mod draft;
+pub mod draft;
 pub mod frame;
 
 use std::io::{self, Write};

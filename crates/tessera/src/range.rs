@@ -67,11 +67,22 @@ pub enum Command {
     /// command exits with 0 only once it has read them back.
     #[command(after_help = "Examples:\n  tessera range mend 3\n  tessera range mend 3 --apply")]
     Mend(crate::mend::Options),
+    /// Found ranges anew from the archive, once most of their disks are lost for good
+    ///
+    /// With --lost it gives those disks up, frees the keys that other ranges hold for their sake, and writes a report of the
+    /// transactions that are torn or dropped. That cannot be undone. With --accept it then founds the ranges as the report says.
+    /// Either may be interrupted and run again. The command needs keys that may get, list and put the archive's objects.
+    #[command(after_help = "Examples:
+  tessera range recover --lost n1,n2 --report lost.json
+  tessera range recover --accept 5e0c6f1d2b8a49c7a3f1e6d09b7c4a12")]
+    Recover(crate::recover::Options),
 }
 
 pub async fn run(command: Command, common: &Common) -> Result<()> {
     let cluster = &mut match command {
-        Command::Resume { .. } | Command::Mend(_) => Cluster::newest(&common.addr).await?,
+        Command::Resume { .. } | Command::Mend(_) | Command::Recover(_) => {
+            Cluster::newest(&common.addr).await?
+        }
         _ => Cluster::current(&common.addr).await?,
     };
     let began = Instant::now();
@@ -93,6 +104,7 @@ pub async fn run(command: Command, common: &Common) -> Result<()> {
         Command::Resume { id, keep: Some(name), force } => {
             return crate::disputes::keep(cluster, RangeId(id), &name, force, common).await;
         }
+        Command::Recover(options) => return crate::recover::run(cluster, options, common).await,
         Command::Mend(options) => return crate::mend::run(cluster, options, common).await,
         Command::Resume { id, keep: None, .. } => return alarms::resume(cluster, RangeId(id), common).await,
         Command::Cancel { id } => {

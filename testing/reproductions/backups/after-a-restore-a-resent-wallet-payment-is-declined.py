@@ -40,7 +40,7 @@ from tessera import Client, Verdict
 NODES, URL = ["db1", "db2", "db3"], f"{ARCHIVES}/ledger"
 is_told = re.search(
     "`outcome`|if_before|deadline",
-    open(f"{REPO}/docs/backup.md").read().split("## Restore")[1].split("\n## ")[0],
+    open(f"{REPO}/docs/disasters.md").read().split("## Restore")[1].split("\n## ")[0],
 )
 
 

@@ -34,7 +34,7 @@ from site_of_the_manual import (
 from tessera import Client, Error, Transaction
 
 OLD, NEW, URL = ["db1", "db2", "db3"], ["db7", "db8", "db9"], f"{ARCHIVES}/ledger"
-steps = open(f"{REPO}/docs/backup.md").read().split("## Restore")[1].split("\n#")[0]
+steps = open(f"{REPO}/docs/disasters.md").read().split("## Restore")[1].split("\n#")[0]
 flush = ["now"] if CONTROL else re.findall(r"backup (now|stop)", steps)
 deploy(OLD)
 must("backup", "start", "--to", URL)

@@ -43,7 +43,7 @@ from site_of_the_manual import (
 from tessera import Client, Error, Transaction
 
 LIVE, SPARES, URL = ["db1", "db2", "db3"], ["spare1", "spare2", "spare3"], f"{ARCHIVES}/ledger"
-manual = open(f"{REPO}/docs/backup.md").read().split("## Restore")[1].split("\n## ")[0]
+manual = open(f"{REPO}/docs/disasters.md").read().split("## Restore")[1].split("\n## ")[0]
 deploy(LIVE, init=("--ranges", 64))
 must("backup", "start", "--to", URL)
 client, accounts = (

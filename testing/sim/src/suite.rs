@@ -18,12 +18,14 @@ pub enum Suite {
     GapsLost,
     /// The same, but the last copy of a row may be lost. A range may then stay down.
     AnyRowsLost,
+    /// Most disks of some range are destroyed, and an operator recovers it from the archive.
+    LostRanges,
 }
 
 impl Suite {
     fn prey(self) -> Option<Prey> {
         match self {
-            Self::FencedScans | Self::Removals | Self::TightDisks => None,
+            Self::FencedScans | Self::Removals | Self::TightDisks | Self::LostRanges => None,
             Self::SpareRowsLost => Some(Prey::SpareRows),
             Self::GapsLost => Some(Prey::Gaps),
             Self::AnyRowsLost => Some(Prey::AnyRows),
@@ -33,7 +35,8 @@ impl Suite {
     /// An old disk may have lost a promise, so it does not come together with a lost one.
     pub(crate) fn allows(self, fault: Fault) -> bool {
         use Fault::*;
-        self.prey().is_none() || !matches!(fault, Rollback | Relapse | Ordeal | Absence | Bereavement)
+        self.prey().is_none() && self != Self::LostRanges
+            || !matches!(fault, Rollback | Relapse | Ordeal | Absence | Bereavement)
     }
 
     pub(crate) fn apply(self, plan: &mut Plan) {
@@ -45,6 +48,7 @@ impl Suite {
                 plan.timing.request = plan.timing.request.max(plan.time_to_forget());
                 plan.mix.weights[Shape::Scan as usize] += 6;
             }
+            Self::LostRanges => plan.make_room_for_a_disaster(),
             Self::Removals => {
                 (plan.adds_removal_secrets, plan.spares) = (true, 2);
                 // Machines that were removed are added again, so that there are always more to remove.

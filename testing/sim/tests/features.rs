@@ -41,11 +41,14 @@ fn each_pair_of_features_meets_as_often_as_chance_has_it_in_every_kind_of_storm(
     let others = [Aim::default(), Aim { harsh_wrong_rows: true, ..Aim::default() }];
     for aim in suites.chain(damage).chain(others) {
         let plans = Vec::from_iter((0..3000).map(|seed| aim.plan(seed, |_| true)));
-        // With either of these, no promise covers a wrong row in a storm that spares nobody.
-        let unpromised = [Feature::UnverifiedWrites, Feature::Upgrade];
-        for pair in
-            pairs().filter(|pair| !aim.harsh_wrong_rows || !pair.iter().any(|it| unpromised.contains(it)))
-        {
+        let excluded: &[Feature] = match aim.suite {
+            // With either of these, no promise covers a wrong row in a storm that spares nobody.
+            _ if aim.harsh_wrong_rows => &[Feature::UnverifiedWrites, Feature::Upgrade],
+            // A recovery needs the newest version, and ends the ledger against which snapshots are held.
+            Some(Suite::LostRanges) => &[Feature::Upgrade, Feature::Snapshots],
+            _ => &[],
+        };
+        for pair in pairs().filter(|pair| !pair.iter().any(|it| excluded.contains(it))) {
             let (met, expected) =
                 (count(&plans, &pair), count(&plans, &pair[..1]) * count(&plans, &pair[1..]) / 3000.0);
             assert!(

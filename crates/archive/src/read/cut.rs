@@ -38,7 +38,7 @@ impl Archive {
         self.cut_of(&cells_of(&span.intersect(&Span::data()))[..1], at)
     }
 
-    fn cut_of(&self, cells: &[Range<Cell>], at: Timestamp) -> Result<Cut> {
+    pub(crate) fn cut_of(&self, cells: &[Range<Cell>], at: Timestamp) -> Result<Cut> {
         let bases = self.bases(cells, at)?;
         Ok(Cut::new(self, self.overlay(&bases)?, bases))
     }

@@ -12,6 +12,7 @@ mod live;
 mod model;
 mod proxy;
 mod pruning;
+mod recovery;
 mod rules;
 mod s3;
 mod support;

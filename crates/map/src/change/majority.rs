@@ -2,7 +2,7 @@
 //!
 //! A node that answers nothing may be dead or may have been started on the wrong folder, and the map
 //! cannot tell. So the rule counts only replicas that have just said that they are fit to vote. Only an
-//! operator's [`Change::Disown`] goes past it.
+//! operator's [`Change::Disown`] or [`Change::Recover`] goes past it.
 //!
 //! What a change gives up is read from its edits, so no kind of change can be left out.
 
@@ -79,7 +79,7 @@ impl Map {
                 let sets = Vec::from_iter(draft.map.range(range).map(|shrinking| shrinking.destination()));
                 return Vec::from_iter(self.range(range).map(|range| Loss { node, range, sets }));
             }
-            Change::Disown(_) => Prospect::Never,
+            Change::Disown(_) | Change::Recover(_) => Prospect::Never,
             // Only one of a node's two disks can run, and this tells which.
             Change::Return(..) => Prospect::OnReturn,
             _ => Prospect::Present,

@@ -58,6 +58,7 @@ impl<'a> Loader<'a> {
     pub fn run(&self, job: Job) {
         match job {
             Job::Load(load) => load.note(self.load(&load)),
+            Job::LetGo(copy) => _ = self.staged.lock().remove(&copy),
             Job::DiscardAllBut(kept) => {
                 if let Err(error) = self.discard_all_but(&kept) {
                     tracing::warn!(%error, "rows of an unfinished restore stay on the disk until the next start");
@@ -77,7 +78,7 @@ impl<'a> Loader<'a> {
         let archive = self.open(load)?;
         self.discard_all_but(&Vec::from_iter(ranges.iter().map(|range| range.copy)))?;
         tracing::info!(url = load.order.url, at = %load.order.cut.at, ranges = ranges.len(), "loading rows for a restore");
-        // A candidate has no journal to give way to.
+        // A candidate has no journal to give way to, and a lost range serves nobody meanwhile.
         let _urgency = self.store.budget().urge(Work::Copy);
         let left = Mutex::new(ranges.iter());
         let work = || {

@@ -147,11 +147,11 @@ pub(super) fn object_of(
 type Fetch<'a> = &'a mut dyn FnMut(Parked, Range<u64>) -> Result<Vec<u8>, Option<tessera_archive::Error>>;
 
 /// `None` once the incarnation has ended, or if the slices need what is parked in an archive that could not be opened.
-pub(super) fn read_log(
+pub(super) fn read_log<T>(
     link: &Link,
     archive: Option<&Archive>,
-    read: impl FnOnce(&Changelog, Fetch) -> Result<Shipment, Option<tessera_archive::Error>>,
-) -> tessera_archive::Result<Option<Shipment>> {
+    read: impl FnOnce(&Changelog, Fetch) -> Result<T, Option<tessera_archive::Error>>,
+) -> tessera_archive::Result<Option<T>> {
     let mut guard = link.log.read();
     let Some(log) = guard.clone() else { return Ok(None) };
     let shipment = read(&log, &mut |Parked { end, checksum }, place| {

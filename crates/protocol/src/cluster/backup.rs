@@ -19,6 +19,7 @@ use tessera_model::{Epoch, Position, Span, Timestamp};
 pub(crate) use self::bases::Bases;
 use self::{now::Inquiries, now::Probes, shipping::Shipping, ticks::Ticks};
 use crate::context::Context;
+use crate::format::backup::FirstCopy;
 use crate::format::disk::StoreEdit;
 use crate::replica::Replicas;
 
@@ -28,6 +29,8 @@ pub(crate) struct Backup {
     archive: Option<Epoch>,
     /// The batch that installs the rows of a restore. A slow disk can take long over that, and the founder does not serve before.
     pub first_rows_in: Position,
+    /// Those that it has loaded of lost ranges, until the map founds those anew.
+    pub recovered_copies: Vec<FirstCopy>,
     pub ticks: Ticks,
     pub shipping: Shipping,
     pub inquiries: Inquiries,

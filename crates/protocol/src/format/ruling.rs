@@ -131,7 +131,7 @@ impl Ruling {
     }
 
     /// What it says of these riders, as if there were no others.
-    pub(crate) fn slice(&self, riders: Range<usize>) -> Self {
+    pub fn slice(&self, riders: Range<usize>) -> Self {
         match self {
             Self::Each(_) => Vec::from_iter(riders.map(|rider| self.of(rider))).into(),
             Self::Ran(_) | Self::Barred(_) => self.clone(),

@@ -43,7 +43,7 @@ pub struct Write<'a> {
 
 /// Q4: what a tally of this version makes of the row. Only a row that has gone wrong gives `None`.
 #[inline]
-pub(crate) fn sum(row: Option<&Row>, delta: i64, version: Version) -> Option<Row> {
+pub fn sum(row: Option<&Row>, delta: i64, version: Version) -> Option<Row> {
     let Some(row) = row.and_then(Row::added_to) else { return Some(Row::new(delta.into(), version)) };
     Some(Row::new(row.value.integer()?.checked_add(delta)?.into(), version.max(row.version)))
 }

@@ -10,7 +10,7 @@ use tessera_model::{Epoch, NodeId, RangeId};
 use tessera_node::ArchiveAccess;
 use tonic::Status;
 
-use super::archive;
+use super::{archive, recovery};
 
 /// The admin has a name only under TLS.
 pub fn resolve(
@@ -52,6 +52,7 @@ pub fn resolve(
         Asked::Disown(node) => Change::Disown(NodeId(node)),
         Asked::StartBackup(to) => Change::Archive(Some(archive::destination(archives, &to)?)),
         Asked::StopBackup(_) => Change::Archive(None),
+        Asked::Recover(stage) => Change::Recover(recovery::decode("recover", &stage)?),
         Asked::Configure(change) => Change::Configure(change.into()),
         Asked::VerifyAllWrites(is_on) => Change::VerifyAllWrites(is_on),
     })
@@ -115,6 +116,7 @@ pub fn describe(request: &pb::ChangeRequest) -> String {
         Some(Asked::VerifyAllWrites(is_on)) => format!("settings --verify-all-writes {is_on}"),
         Some(Asked::StartBackup(to)) => archive::describe(to),
         Some(Asked::StopBackup(_)) => "backup stop".into(),
+        Some(Asked::Recover(stage)) => recovery::describe(stage),
         Some(other) => format!("{other:?}"),
         None => "nothing".into(),
     }

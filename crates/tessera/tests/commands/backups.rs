@@ -2,10 +2,12 @@
 
 mod bank;
 mod bases;
+mod disasters;
 mod losses;
 mod old_archives;
 mod parking;
 pub mod place;
+mod recovery;
 mod refusals;
 mod removals;
 pub mod restoring;

@@ -35,8 +35,9 @@ impl Standing {
             node == context.me || context.node.links.get(node).is_some_and(|link| link.session.has_met_us())
         };
         let mut sets = group.range.generations().flat_map(|generation| generation.sets_to_greet(context.me));
-        self.vouched =
-            !self.is_halted() && sets.all(|set| !set.contains(&context.me) || majority(set, vouches));
+        self.vouched = !self.is_halted()
+            && !context.map.is_lost(&group.range)
+            && sets.all(|set| !set.contains(&context.me) || majority(set, vouches));
     }
 
     pub fn unvouch(&mut self) {

@@ -1,12 +1,15 @@
-//! The first batch of a founder of a restored cluster (C7).
+//! The first rows of a founder: of a restored cluster (C7), or of a range that takes the place of a lost one (D4).
 
-use tessera_model::Position;
+use tessera_map::Recovery;
+use tessera_model::{Position, Timestamp};
 
 use super::Replicas;
 use crate::context::Context;
 use crate::context::journal::Fact;
-use crate::format::backup::{FirstCopy, lacks_first_rows};
-use crate::format::disk::BulkWork;
+use crate::format::backup::{FirstCopy, Mark, lacks_first_rows};
+use crate::format::disk::{BulkWork, StoreEdit};
+use crate::format::floor::Floors;
+use crate::replica::Replica;
 
 impl Replicas {
     /// Call it before the first checkpoint. A founder counts as filled, and would give others its lack of rows as a copy.
@@ -37,5 +40,55 @@ impl Replicas {
             }
         }
         position
+    }
+}
+
+impl Replicas {
+    /// Installs the copies whose ranges wait for them. Those stay whose ranges may yet be founded.
+    pub fn install_recovered_copies(&mut self, context: &mut Context, copies: &mut Vec<FirstCopy>) {
+        for copy in std::mem::take(copies) {
+            let range = context.map.range_of(&copy.span.start).clone();
+            if context.map.is_lost(&range) {
+                copies.push(copy);
+            } else if let Some(replica) = self.mark_dirty(range.id).filter(|it| it.awaits(context, &copy)) {
+                replica.begin_with(context, copy);
+            } else {
+                context.output.bulk.push(BulkWork::Discard(copy.id));
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// The range is in its first generation, and the replica has never had rows of it.
+    fn awaits(&self, context: &Context, copy: &FirstCopy) -> bool {
+        let is_first = |it: &Recovery| {
+            it.at == copy.cut.at
+                && self
+                    .group
+                    .range
+                    .generations()
+                    .all(|open| it.ranges.contains(&(copy.span.clone(), open.id)))
+        };
+        context.map.recoveries().iter().any(is_first)
+            && !self.catch_up.is_filled_but_for_holes()
+            && Floors::default().includes(self.floors.reached())
+            && self.records.stances().all(|(_, stance)| !stance.applied)
+    }
+
+    fn begin_with(&mut self, context: &mut Context, FirstCopy { cut, span, id, hash }: FirstCopy) {
+        self.catch_up.abandon_copy(context, &self.group);
+        context.write(Fact::Sealed(id, hash));
+        self.catch_up.on_installed(context, &span);
+        self.executor.install(context, self.group.id(), id, span.clone());
+        self.adopt_resolved(context, [(span.clone(), cut.at)]);
+        self.save_write_notes(context);
+        self.save(context);
+        self.executor.restart(context, &mut self.records);
+        // A later first mark would begin the log above the attempts that it has heard of by then, and leave a gap.
+        if let Some(archive) = context.map.archive().map(|archive| archive.since) {
+            let mark = Mark { span, resolved: cut.at, unwritten: cut.at, resumed: Timestamp(0) };
+            context.journal.edit(StoreEdit::Resolved(archive, Box::new(mark)));
+        }
     }
 }

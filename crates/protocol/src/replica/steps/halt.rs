@@ -79,7 +79,7 @@ impl Replica {
     }
 
     /// It does nothing more until it is vouched for again.
-    pub(super) fn stand_down(&mut self, context: &mut Context) {
+    pub(in crate::replica) fn stand_down(&mut self, context: &mut Context) {
         self.standing.unvouch();
         self.streams.break_all();
         self.catch_up.stop_copies(context, &self.group);

@@ -149,24 +149,13 @@ fn a_node_that_was_removed_stays_shut_out() {
 
 #[test]
 fn the_drill_in_the_manual_passes_beside_transfers() {
-    let manual = include_str!("../../../../../docs/backup.md");
-    let drill = manual.split_once("```bash\n").and_then(|(_, rest)| rest.split_once("```")).unwrap().0;
     let [place, new_place] = [(); 2].map(|()| Place::folder());
     let (dev, mut bank, _) = start("--nodes 3", &place);
     let founders =
         Founders::named(&["a", "b", "c"], &place, |_| format!("--archives {},{}", place.url, new_place.url));
-    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_tessera")).parent().unwrap();
-    let ran = std::process::Command::new("bash")
-        .args(["-c", drill])
-        .env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()))
-        .envs([("TESSERA_ADDR", &dev.address()), ("NEW_NODES", &founders.addresses())])
-        .envs([("ARCHIVE", &place.url), ("NEW_ARCHIVE", &new_place.url)])
-        .output()
-        .unwrap();
-    assert!(
-        ran.status.success() && String::from_utf8_lossy(&ran.stdout).contains("exactly the rows"),
-        "{ran:?}"
-    );
+    let variables =
+        [("NEW_NODES", &*founders.addresses()), ("ARCHIVE", &place.url), ("NEW_ARCHIVE", &new_place.url)];
+    assert!(super::disasters::drill("### A drill", &dev, &variables).contains("exactly the rows"));
     bank.close();
 }
 

@@ -9,7 +9,7 @@
 
 mod faults;
 #[path = "../../../../archive/tests/archive/proxy.rs"]
-mod proxy;
+pub mod proxy;
 
 use std::ops::Range;
 use std::thread;

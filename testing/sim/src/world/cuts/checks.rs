@@ -13,7 +13,7 @@ use crate::world::monitor::only;
 impl World {
     /// The ledger ends where a seed plants a wrong row, or a script loses writes.
     fn has_ledger(&self) -> bool {
-        self.carriers.is_empty() && !self.monitor.expects_losses
+        self.carriers.is_empty() && !self.monitor.expects_losses && !self.monitor.has_lost_writes
     }
 
     /// C1. Call it before the ledger has the edit.
@@ -126,10 +126,12 @@ impl World {
         self.count("watched", "nows", u64::from(answer.is_ok()));
         let (answered, kept) = self.archive.nows.get_mut(&ticket).expect("it was asked for");
         match *kept.insert(answer) {
-            Ok(cut) if cut <= *answered && !self.monitor.expects_losses => Err(Breach::new(
-                "stale cut",
-                format!("{id} names {cut:?}, though {answered:?} had been answered"),
-            )),
+            Ok(cut) if cut <= *answered && !self.monitor.expects_losses && !self.monitor.has_lost_writes => {
+                Err(Breach::new(
+                    "stale cut",
+                    format!("{id} names {cut:?}, though {answered:?} had been answered"),
+                ))
+            }
             _ => Ok(()),
         }
     }

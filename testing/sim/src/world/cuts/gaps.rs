@@ -100,6 +100,10 @@ impl World {
             || self.losers_of(gap).len() > usize::from(!scarce.overlaps(&gap.span.keys()))
     }
 
+    pub fn has_excused_gap(&self) -> bool {
+        self.gaps().iter().any(|gap| self.is_excused(gap))
+    }
+
     pub(super) fn watch_gaps(&mut self) -> Checked {
         if !self.plan.backup.may_leave_gaps() {
             self.await_all(|world| {

@@ -122,3 +122,49 @@ impl Script {
         crate::time::WALL_ORIGIN + self.world.now
     }
 }
+
+/// The recovery of lost ranges.
+impl Script {
+    /// As [`Self::start_backup`], for an archive that a recovery can read. Call it before the first write.
+    #[track_caller]
+    pub fn start_full_backup(&mut self, machine: u32, tick: Duration) {
+        self.world.keep_archived_writes();
+        self.world.clients.reference = None;
+        self.start_backup(machine, tick);
+    }
+
+    /// Their disks are lost for good, and a recovery is to name them.
+    pub fn lose(&mut self, machines: &[u32]) {
+        self.world.destroy(&Vec::from_iter(machines.iter().copied().map(MachineId)));
+    }
+
+    /// Lets the command run up to this step, or with `None` to its end, and does not wait.
+    pub fn let_recovery_reach(&mut self, step: Option<&'static str>) {
+        let recovery = self.world.recovery.as_mut().expect("some disks are lost");
+        recovery.held_before = step;
+        if recovery.obstacle.as_ref().is_some_and(|(step, _)| *step == "beginning") {
+            self.world.after(Duration::ZERO, crate::world::Happening::Recover);
+        }
+    }
+
+    /// The step at which the command stands, and for what it waits.
+    pub fn recovery_obstacle(&self) -> Option<(&str, &str)> {
+        self.world.recovery.as_ref()?.obstacle.as_ref().map(|(step, detail)| (*step, &**detail))
+    }
+
+    /// Runs the command to its end, and returns its report.
+    #[track_caller]
+    pub fn recover(&mut self) -> &tessera_recovery::Draft {
+        self.let_recovery_reach(None);
+        self.run_until(|script| script.recovery_obstacle().is_none());
+        self.world.recovery.as_ref().and_then(|it| it.drafts.last()).expect("it has ended")
+    }
+
+    /// In place of [`Self::finish`], since the history has lost transactions. The archive must be whole, and have the replicas' rows.
+    #[track_caller]
+    pub fn finish_recovered(mut self) {
+        self.checked(crate::world::World::settle);
+        assert_eq!(self.archive_gaps(), []);
+        self.checked(crate::world::World::recovered_rows);
+    }
+}

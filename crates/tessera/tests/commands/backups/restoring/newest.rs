@@ -12,7 +12,7 @@ fn backed_up(options: &str, place: &Place) -> Dev {
 
 #[test]
 fn the_steps_in_the_manual_keep_the_last_transfer() {
-    let manual = include_str!("../../../../../../docs/backup.md");
+    let manual = include_str!("../../../../../../docs/disasters.md");
     let step =
         manual.split_once("## Restore").and_then(|(_, rest)| rest.split_once("\n1. ")?.1.split_once("\n2. "));
     let (place, mut dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 2"));

@@ -1,0 +1,120 @@
+//! Objects that no longer count, since the ranges that they tell of were lost and recovered.
+//!
+//! A dead node's upload may land at any time, and the recovered slice would then contradict it. So a note names the objects of
+//! the lost writers that count. Every reader looks for such notes *after* its own listing, and the recovery lists again after its
+//! first note. Whatever a reader has used is therefore in that second listing, which a second note makes final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use serde::{Deserialize, Serialize};
+use tessera_model::{NodeId, Timestamp};
+
+use crate::bucket::Listed;
+use crate::format::head::Part;
+use crate::format::name;
+use crate::region::span_of;
+use crate::{Archive, NoteKind, Region, Result};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Fence {
+    /// Their objects that end after this time count only if some note has their names.
+    writers: Vec<NodeId>,
+    after: Timestamp,
+    names: BTreeSet<String>,
+    /// Its names are from a listing that followed another note.
+    is_final: bool,
+    /// The recovered slices. A part that reaches into one may have writes that it lacks.
+    recovered: Vec<Region>,
+}
+
+/// Those that have been read, by their hashes.
+#[derive(Default)]
+pub(crate) struct ReadFences(Mutex<BTreeMap<u128, Arc<Fence>>>);
+
+pub(crate) struct Fences(Vec<Arc<Fence>>);
+
+impl Fences {
+    pub fn shut_out(&self, object: &str) -> bool {
+        let Some(name::Parsed { to, writer: Some(writer), .. }) = name::parse(object) else { return false };
+        self.0.iter().any(|fence| fence.writers.contains(&writer) && to > fence.after)
+            && !self.0.iter().any(|fence| fence.names.contains(object))
+    }
+
+    pub fn void(&self, part: &Part) -> bool {
+        self.0.iter().flat_map(|fence| &fence.recovered).any(|Region { span, times }| {
+            times.start < part.to && part.from < times.end && span.overlaps(&span_of(&part.cells))
+        })
+    }
+}
+
+impl Archive {
+    /// Call it after the listing that it is to sift.
+    pub(crate) fn fences(&self) -> Result<Fences> {
+        let known = || self.read_fences.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let fences = self.notes(NoteKind::Fence)?.into_iter().map(|note| {
+            if let Some(fence) = known().get(&note.hash) {
+                return Ok(fence.clone());
+            }
+            let fence = Arc::new(self.decoded_note(note, |content| postcard::from_bytes(content).ok())?);
+            Ok(known().entry(note.hash).or_insert(fence).clone())
+        });
+        fences.collect::<Result<_>>().map(Fences)
+    }
+
+    /// From now on, no new object of these nodes counts if it ends after this time. It can be stopped and called again.
+    pub fn fence(&self, writers: &[NodeId], after: Timestamp) -> Result<()> {
+        for is_final in [false, true] {
+            let is_theirs = |object: &Listed| {
+                name::parse(&object.name).is_some_and(|it| it.writer.is_some_and(|it| writers.contains(&it)))
+            };
+            let mut names =
+                BTreeSet::from_iter(self.list_after(after)?.into_iter().filter(is_theirs).map(|it| it.name));
+            let Fences(mut earlier) = self.fences()?;
+            earlier.retain(|fence| fence.is_final);
+            let earlier = Fences(earlier);
+            names.retain(|name| !earlier.shut_out(name));
+            self.put_fence(&Fence { writers: writers.to_vec(), after, names, is_final, recovered: vec![] })?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn void_parts_in(&self, recovered: Vec<Region>) -> Result<()> {
+        self.put_fence(&Fence { recovered, ..Fence::default() })
+    }
+
+    fn put_fence(&self, fence: &Fence) -> Result<()> {
+        self.put_note(NoteKind::Fence, 0, &postcard::to_stdvec(fence).expect("it can be encoded")).map(drop)
+    }
+
+    /// All slices and parts that end after this time, whether or not they count.
+    fn list_after(&self, time: Timestamp) -> Result<Vec<Listed>> {
+        let (first, mut all) = (name::number(time.0.saturating_add(1)), Vec::new());
+        let periods = self.periods(time..Timestamp::MAX)?.into_iter().map(|it| name::period(it.start));
+        for folder in periods.chain([name::IDLE, name::BASES].map(String::from)) {
+            all.extend(self.wait(self.bucket.list(&folder, &first))?);
+        }
+        Ok(all)
+    }
+
+    /// Deletes what does not count, and what a recovery has noted, of the times up to this.
+    pub(crate) fn prune_recoveries(&self, before: Timestamp) -> Result<()> {
+        let fences = self.fences()?;
+        let times = fences.0.iter().flat_map(|it| it.recovered.iter().map(|it| it.times.start));
+        let afters = fences.0.iter().filter(|it| !it.writers.is_empty()).map(|it| it.after);
+        let Some(oldest) = times.chain(afters).min() else { return Ok(()) };
+        let mut void = Vec::new();
+        for object in self.list_after(oldest)? {
+            let (name, is_base) = (object.name.clone(), object.name.starts_with(name::BASES));
+            if name::parse(&name).is_some_and(|it| it.to <= before)
+                && (fences.shut_out(&name)
+                    || is_base && self.listed_parts(vec![object], &mut Err)?.is_empty())
+            {
+                void.push(name);
+            }
+        }
+        self.wait(self.bucket.delete(void))?;
+        let notes = self.notes(NoteKind::Recovery)?;
+        self.delete_notes(&notes[..notes.partition_point(|note| note.number < before.0)])
+    }
+}

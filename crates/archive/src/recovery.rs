@@ -1,0 +1,79 @@
+//! What the recovery of lost ranges reads and writes.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use tessera_model::{Cell, Key, Row, Span, Timestamp};
+
+use crate::read::feed::Stretch;
+use crate::region::span_of;
+use crate::{Archive, Origin, Region, Result, Transaction, Write, cells_of};
+
+impl Archive {
+    /// The spans' keys, each from where its slices end. It fails unless all of them can be restored at that time.
+    pub fn ends(&self, spans: &[Span]) -> Result<Vec<Region>> {
+        let wanted = self.wants_from(self.newest()?)?;
+        let mut ends = Vec::new();
+        for span in spans {
+            let open = wanted.iter().filter(|it| it.times.end == Timestamp::MAX && it.span.overlaps(span));
+            ends.extend(open.map(|it| Region { span: it.span.intersect(span), times: it.times.clone() }));
+        }
+        ends.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+        for start in BTreeSet::from_iter(ends.iter().map(|end| end.times.start)) {
+            let spans = ends.iter().filter(|end| end.times.start == start).map(|end| end.span.clone());
+            self.confirm(&Vec::from_iter(spans), start)?;
+        }
+        Ok(ends)
+    }
+
+    /// Above all that any part of these keys may have.
+    pub fn end_of_parts(&self, spans: &[Span]) -> Result<Timestamp> {
+        let parts = self.parts(Timestamp::MAX, &mut Err)?;
+        let ours = parts.iter().filter(|part| spans.iter().any(|span| span.overlaps(&span_of(&part.cells))));
+        Ok(ours.map(|part| part.to.next()).max().unwrap_or_default())
+    }
+
+    /// Those of the keys that have a row in the cut.
+    pub fn rows_of(&self, keys: &BTreeSet<Key>, at: Timestamp) -> Result<Vec<(Key, Row)>> {
+        let cells = Vec::from_iter(keys.iter().map(|key| cells_of(&Span::only(key))[0].clone()));
+        self.cut_of(&cells, at)?
+            .map(|row| row.map(|(cell, row): (Cell, _)| (cell.key().clone(), row)))
+            .collect()
+    }
+
+    /// Whatever the slices have of these times, in the order of versions. A transaction lacks its writes to keys that have none.
+    pub fn each_transaction(&self, times: Range<Timestamp>, mut take: impl FnMut(Transaction)) -> Result<()> {
+        if times.is_empty() {
+            return Ok(());
+        }
+        for stage in self.progress().count("reading period", self.stages(times.clone(), &mut Err)?) {
+            let region = Region::all_keys(crate::region::intersect(&stage.times, &times));
+            let pieces = self.tile(&self.slices_in(&stage, times.start, &mut Err)?, &region)?;
+            let mut stretch = Stretch::of(self, pieces, region.times.end);
+            while let Some(transaction) = stretch.next(self.cluster())? {
+                take(transaction);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores these writes as all that the regions have. They must be in the order of versions and then of cells.
+    /// It can be stopped and called again with the same.
+    pub fn put_recovered(&self, origin: Origin, regions: &[Region], writes: &[Write]) -> Result<()> {
+        self.void_parts_in(regions.to_vec())?;
+        let mut start = regions.iter().map(|region| region.times.start).min().unwrap_or(Timestamp::MAX);
+        while regions.iter().any(|region| start < region.times.end) {
+            let (period, mut object) = (self.period_of(start), self.slice_writer(origin));
+            let [first, end] =
+                [period.start, period.end].map(|at| writes.partition_point(|it| it.version.at < at));
+            let slices = regions.iter().map(|region| region.intersect(&Region::all_keys(period.clone())));
+            for region in slices.filter(|region| !region.is_empty()) {
+                let ours = writes[first..end].iter().filter(|write| region.span.contains(write.cell.key()));
+                object.add_views(region.clone(), Timestamp(0), ours.map(Write::view))?;
+            }
+            self.put(&mut object.finish()?)?;
+            start = period.end;
+        }
+        Ok(())
+    }
+}

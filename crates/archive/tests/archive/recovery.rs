@@ -1,0 +1,100 @@
+//! The upper keys are lost with nodes 1 and 2, whose uploads may still land.
+
+use std::collections::BTreeSet;
+
+use tessera_archive::*;
+use tessera_model::{NodeId, Timestamp};
+
+use crate::gaps::{follower, given};
+use crate::support::*;
+
+const DEAD: [NodeId; 2] = [NodeId(1), NodeId(2)];
+
+fn upper(times: std::ops::Range<u64>) -> Region {
+    let [_, upper] = halves(times);
+    upper
+}
+
+fn before_the_loss(archive: &Archive) {
+    base(10).write(archive, &[]);
+    ship(archive, 1, all(10..20), &[put(15, "z", "1")]);
+    for times in [20..100, 100..150] {
+        let [lower, _] = halves(times);
+        ship(archive, 3, lower, &[]);
+    }
+}
+
+fn end_of_the_lost_keys(archive: &Archive) -> u64 {
+    let [end] = &archive.ends(&[upper(0..1).span]).unwrap()[..] else { panic!("they end together") };
+    end.times.start.0
+}
+
+#[test]
+fn an_upload_that_lands_after_the_fence_never_counts_and_is_pruned() {
+    let (folder, archive) = fresh();
+    before_the_loss(&archive);
+    let mut early = follower(&archive, 10, 0);
+    assert_eq!(given(&mut early).unwrap(), [15]);
+    archive.fence(&DEAD, Timestamp(20)).unwrap();
+    let late = ship(&archive, 2, upper(20..40), &[put(25, "z", "late")]);
+    // A command that is run again does not let it in.
+    archive.fence(&DEAD, Timestamp(20)).unwrap();
+    assert_eq!((given(&mut early).unwrap(), end_of_the_lost_keys(&archive)), (vec![], 20));
+
+    let recovered = [put(30, "z", "2"), put(120, "y", "3")];
+    (0..2).for_each(|_| archive.put_recovered(node(0), &[upper(20..150)], &recovered).unwrap());
+    ship(&archive, 1, upper(40..60), &[put(45, "z", "later")]);
+    assert_eq!(given(&mut early).unwrap(), [30, 120]);
+    assert_eq!(given(&mut follower(&archive, 10, 0)).unwrap(), [15, 30, 120]);
+    assert_eq!((restorable(&archive), problems(&archive)), (vec![10..=150], vec![]));
+
+    let rows = [recovered[1].clone(), recovered[0].clone()];
+    ship(&archive, 3, all(150..160), &[]);
+    for writer in [3, 4] {
+        Base { writer, ..base(150 + u64::from(writer)) }.write(&archive, &rows);
+    }
+    archive.prune(Timestamp(160)).unwrap();
+    assert!(!folder.path().join(late).exists());
+    assert_eq!((cut(&archive, 160).unwrap(), problems(&archive)), (rows.map(|it| row(&it)).to_vec(), vec![]));
+}
+
+/// The upload lands, and a feed looks, just before each of the fence's requests in turn.
+#[test]
+fn whatever_a_feed_has_given_of_an_upload_during_the_fence_counts() {
+    let mut endings = BTreeSet::new();
+    for moment in 1.. {
+        let server = crate::s3::Server::start();
+        let open =
+            |endpoint: &str| Archive::create(crate::s3::URL, CLUSTER, crate::s3::at(endpoint, &[])).unwrap();
+        let direct = open(&server.endpoint);
+        before_the_loss(&direct);
+        let state = std::sync::Arc::new(std::sync::Mutex::new((i64::MIN, None)));
+        let (shared, archive) = (state.clone(), direct.clone());
+        let fencer = open(&crate::proxy::start(&server.endpoint, move |request| {
+            let (requests, has_given) = &mut *shared.lock().unwrap();
+            *requests += 1;
+            if *requests == moment {
+                ship(&archive, 2, upper(20..40), &[put(25, "z", "late")]);
+                *has_given = Some(given(&mut follower(&archive, 20, 0)).unwrap() == [25]);
+            }
+            request.forward()
+        }));
+        state.lock().unwrap().0 = 0;
+        fencer.fence(&DEAD, Timestamp(20)).unwrap();
+        let Some(has_given) = state.lock().unwrap().1 else { break };
+        let counts = end_of_the_lost_keys(&direct) == 40;
+        assert!(counts || !has_given, "before request {moment}");
+        endings.insert((has_given, counts));
+    }
+    assert_eq!(endings, [(false, false), (false, true), (true, true)].into());
+}
+
+#[test]
+fn a_base_that_has_rows_which_the_recovered_slice_lacks_is_not_restored() {
+    let (_folder, archive) = fresh();
+    before_the_loss(&archive);
+    Base { writer: 1, ..base(30) }.write(&archive, &[put(25, "z", "lost")]);
+    archive.fence(&DEAD, Timestamp(20)).unwrap();
+    archive.put_recovered(node(0), &[upper(20..150)], &[]).unwrap();
+    assert_eq!((cut(&archive, 150).unwrap(), problems(&archive)), (vec![row(&put(15, "z", "1"))], vec![]));
+}

@@ -1,0 +1,14 @@
+//! What becomes of the transactions of ranges that have lost their majority, as pure functions.
+//!
+//! `tessera range recover` and the simulator do the asking, and both leave the thinking to this crate:
+//!
+//! ```text
+//! settle   from what the replicas know, how each attempt ends that a lost range shares with others
+//! draft    from the survivors' logs and bodies, the writes that the archive lacks, and what is then torn
+//! ```
+
+mod draft;
+mod settle;
+
+pub use draft::{Archived, Completed, Draft, Logs, Standing, Torn, Transaction, draft};
+pub use settle::{Dropped, Evidence, Hearing};

@@ -1,0 +1,21 @@
+//! Most disks of a range are destroyed in a storm, and it is recovered. The books must be off by exactly what the report lists.
+
+use std::collections::BTreeMap;
+
+use tessera_sim::{Aim, Suite, Trace, run};
+
+#[test]
+fn every_transaction_is_whole_absent_or_listed_as_torn() {
+    let seeds = std::env::var("SIM_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    let (mut breaches, mut counts) = (vec![], BTreeMap::<_, u64>::new());
+    for seed in 0..seeds {
+        let run = run(Aim::from(Suite::LostRanges).plan(seed, |_| true), Trace::default());
+        for ((_, name), count) in run.tally.iter().filter(|((group, _), _)| *group == "disaster") {
+            *counts.entry(*name).or_default() += count;
+        }
+        breaches.extend(run.breach.map(|breach| (seed, breach)));
+    }
+    assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
+    assert!(counts["recovered"] > seeds / 2, "{counts:?}");
+    assert!(["settled", "dropped"].iter().all(|name| counts[name] > 0), "{counts:?}");
+}

@@ -1,0 +1,304 @@
+//! D1 to D5: machines 1 and 2 are lost for good. They have held `k0` with 3, while 4 to 6 hold `k1`, and 7 holds nothing.
+
+use std::time::Duration;
+
+use tessera_model::{Answer, Failure, Key, Operation, Request, Verdict};
+use tessera_protocol::message::{Message, ToShare};
+use tessera_protocol::report::Event;
+use tessera_recovery::Draft;
+use tessera_sim::{Plan, RuleId, Script};
+
+const TICK: Duration = Duration::from_millis(100);
+/// Long enough for a range to forget an attempt.
+const LONG: Duration = Duration::from_secs(5);
+const HEALTHY: &[u32] = &[4, 5, 6];
+
+fn plan() -> Plan {
+    Plan::calm(7, &[&[1, 2, 3], HEALTHY]).without_delegates()
+}
+
+fn cluster(plan: Plan) -> Script {
+    let mut cluster = Script::with(plan);
+    cluster.start_full_backup(4, TICK);
+    cluster.commit(4, &["k0", "k1"]);
+    await_archive(&mut cluster);
+    cluster
+}
+
+fn await_archive(cluster: &mut Script) {
+    let answered = cluster.latest_answered();
+    cluster.run_until(|it| it.archived_until() > Some(answered));
+}
+
+fn lists(cluster: &mut Script) -> [String; 2] {
+    ["k0", "k1"].map(|list| cluster.read(4, list))
+}
+
+/// How many transactions are torn, completed and dropped.
+fn counts(draft: &Draft) -> [usize; 3] {
+    [draft.torn.len(), draft.completed.len(), draft.dropped.len()]
+}
+
+fn tells_a_result(message: &Message) -> bool {
+    use ToShare::*;
+    matches!(
+        message,
+        Message::Share(_, Part(..) | Applied { .. } | Replayed { .. } | Ruled { .. } | Relayed { .. })
+    )
+}
+
+fn lose_results_for(cluster: &mut Script, deaf: &'static [u32]) -> RuleId {
+    cluster.discard_messages(move |parcel, message| deaf.contains(&parcel.to.0) && tells_a_result(message))
+}
+
+fn resend(cluster: &mut Script, call: usize) -> Result<Answer, Failure> {
+    let again = cluster.submit(4, cluster.request(call));
+    cluster.await_reply(again)
+}
+
+/// Only the dead have had the lost half, and the healthy range has forgotten the attempt.
+fn tear(lists: &[&str]) -> (Script, usize) {
+    let mut cluster = cluster(plan());
+    cluster.take_archive_away(LONG * 2);
+    let isolation = cluster.isolate(&[3]);
+    let call = cluster.append(4, lists);
+    assert!(cluster.await_reply(call).is_ok());
+    cluster.run_for(LONG);
+    assert_eq!(cluster.report(4).records, 0);
+    cluster.lose(&[1, 2]);
+    cluster.lift(isolation);
+    (cluster, call)
+}
+
+#[test]
+fn a_transaction_whose_home_stands_is_listed_with_its_id_and_is_not_run_again() {
+    let (mut cluster, call) = tear(&["k1", "k0"]);
+    let id = cluster.request(call).id().cloned();
+    let draft = cluster.recover();
+    assert_eq!((counts(draft), &draft.torn[0].id, draft.torn[0].keys_written), ([1, 0, 0], &id, Some(2)));
+    assert!(matches!(resend(&mut cluster, call), Ok(Answer::Recorded(_))));
+    assert_eq!(lists(&mut cluster), ["1,", "1,2,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn the_id_of_a_transaction_whose_home_was_lost_is_refused() {
+    let (mut cluster, call) = tear(&["k0", "k1"]);
+    let draft = cluster.recover();
+    assert_eq!((counts(draft), &draft.torn[0].id), ([1, 0, 0], &None));
+    let [standing] = &draft.torn[0].standing[..] else { panic!("one write stands") };
+    assert_eq!(
+        [&standing.before, &standing.after].map(|it| it.as_deref()),
+        [Some(&b"1,"[..]), Some(b"1,2,")]
+    );
+
+    assert_eq!(resend(&mut cluster, call), Err(Failure::IdExpired));
+    let id = cluster.request(call).id().cloned().unwrap();
+    for question in [Request::Peek(id.clone()), Request::Close(id)] {
+        let asked = cluster.submit(4, question);
+        assert_eq!(cluster.await_reply(asked), Err(Failure::IdExpired));
+    }
+    assert!(
+        matches!(resend(&mut cluster, 0), Ok(Answer::Recorded(_))),
+        "an outcome that stands is still told"
+    );
+    cluster.commit(4, &["k0", "k1"]);
+    assert_eq!(lists(&mut cluster), ["1,3,", "1,2,3,"]);
+    cluster.finish_recovered();
+}
+
+/// The dead cannot have shipped it either, since it was not finished (R12).
+#[test]
+fn what_only_the_survivor_has_applied_is_kept() {
+    for lists_of_call in [["k0", "k1"], ["k1", "k0"]] {
+        let mut cluster = cluster(plan());
+        let deafness = lose_results_for(&mut cluster, HEALTHY);
+        let call = cluster.append(1, &lists_of_call);
+        assert!(cluster.await_reply(call).is_ok());
+        cluster.run_for(LONG);
+        assert!(cluster.archived_until() <= Some(cluster.latest_answered()));
+        assert_eq!(
+            [3, 4].map(|it| cluster.stored_value(it, &format!("k{}", it - 3)).unwrap()),
+            ["1,2,", "1,"]
+        );
+        cluster.lose(&[1, 2]);
+        assert_eq!(counts(cluster.recover()), [0, 0, 0]);
+        cluster.lift(deafness);
+        assert!(matches!(resend(&mut cluster, call), Ok(Answer::Recorded(_))));
+        assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
+        cluster.finish_recovered();
+    }
+}
+
+#[test]
+fn a_silent_holder_stops_the_command_and_what_only_it_has_applied_is_kept() {
+    let mut cluster = cluster(plan());
+    let (isolation, deafness) = (cluster.isolate(&[3]), lose_results_for(&mut cluster, &[4, 5]));
+    cluster.append(1, &["k1", "k0"]);
+    cluster.run_until(|it| it.stored_value(6, "k1").as_deref() == Some("1,2,"));
+    cluster.lose(&[1, 2]);
+    cluster.kill(6);
+    cluster.lift(isolation);
+    cluster.let_recovery_reach(None);
+    cluster.run_for(LONG);
+    assert_eq!(cluster.recovery_obstacle(), Some(("settling", "NodeId(6)")));
+    cluster.start(6);
+    assert_eq!(counts(cluster.recover()), [1, 0, 0]);
+    cluster.lift(deafness);
+    assert_eq!(lists(&mut cluster), ["1,", "1,2,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn a_transaction_that_nobody_has_applied_is_completed_if_every_range_has_its_part() {
+    let mut cluster = cluster(plan());
+    let deafness = lose_results_for(&mut cluster, &[1, 2, 3, 4, 5, 6]);
+    let call = cluster.append(7, &["k0", "k1"]);
+    assert!(cluster.await_reply(call).is_ok());
+    cluster.lose(&[1, 2]);
+    assert_eq!(counts(cluster.recover()), [0, 1, 0]);
+    cluster.lift(deafness);
+    assert!(
+        matches!(resend(&mut cluster, call), Ok(Answer::Recorded(it)) if it.verdict == Verdict::Committed)
+    );
+    assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn a_commit_that_is_heard_only_after_the_replicas_have_spoken_is_dropped_everywhere() {
+    for is_after_the_plan in [false, true] {
+        let mut cluster = cluster(plan());
+        let delay = cluster.hold_messages(|parcel, message| {
+            parcel.from.0 == 7 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+        });
+        let (decided, call) = (cluster.count(Event::FastPath), cluster.append(7, &["k0", "k1"]));
+        cluster.run_until(|it| it.count(Event::FastPath) > decided);
+        cluster.lose(&[1, 2]);
+        cluster.let_recovery_reach(Some("drafting"));
+        cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(_, what)| what.contains("the plan")));
+        if is_after_the_plan {
+            cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(step, _)| step == "drafting"));
+            cluster.run_for(TICK / 4);
+        }
+        cluster.lift(delay);
+        assert_eq!(counts(cluster.recover()), [0, 0, 1]);
+        assert_eq!(lists(&mut cluster), ["1,", "1,"]);
+        assert!(matches!(resend(&mut cluster, call), Ok(Answer::Ran { .. } | Answer::Recorded(_))));
+        assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
+        cluster.finish_recovered();
+    }
+}
+
+/// The coordinator has answered, and its word to the delegates is late.
+#[test]
+fn a_ruling_that_is_heard_only_after_the_replicas_have_spoken_is_not_applied() {
+    let mut cluster = cluster(Plan::calm(7, &[&[1, 2, 3], HEALTHY]));
+    let isolation = cluster.isolate(&[3]);
+    cluster.run_for(LONG);
+    let delay = cluster.hold_messages(|parcel, message| parcel.from.0 == 7 && tells_a_result(message));
+    let deafness = cluster.discard_messages(|parcel, message| parcel.from.0 <= 2 && tells_a_result(message));
+    let call = cluster.append(7, &["k0", "k1"]);
+    assert!(cluster.await_reply(call).is_ok());
+    cluster.lose(&[1, 2]);
+    cluster.lift(isolation);
+    cluster.let_recovery_reach(None);
+    cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(_, what)| what.contains("the plan")));
+    [delay, deafness].into_iter().for_each(|rule| cluster.lift(rule));
+    assert_eq!(counts(cluster.recover()), [0, 0, 1]);
+    assert_eq!(lists(&mut cluster), ["1,", "1,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn the_survivors_tally_is_added_to_an_earlier_one_that_only_the_archive_has() {
+    let mut plan = plan();
+    (plan.tallies, plan.timing.straggler) = (true, LONG);
+    let mut cluster = cluster(plan);
+    let add = |key, delta| Operation::QuietAdd(Key::new(key), delta);
+    let deafness = lose_results_for(&mut cluster, &[3]);
+    let earlier = cluster.write(4, vec![], vec![add("k0/sum", 5), add("k1/sum", -5)]);
+    assert!(cluster.await_reply(earlier).is_ok());
+    await_archive(&mut cluster);
+    cluster.take_archive_away(LONG);
+    cluster.write(1, vec![], vec![add("k0/sum", 10)]);
+    cluster.run_until(|it| it.stored_value(3, "k0/sum").is_some());
+    assert_eq!(cluster.stored_value(3, "k0/sum").unwrap(), "10");
+    cluster.lose(&[1, 2]);
+    assert_eq!(counts(cluster.recover()), [0, 0, 0]);
+    cluster.lift(deafness);
+    assert_eq!(cluster.read(4, "k0/sum"), "15");
+    cluster.finish_recovered();
+}
+
+/// The survivor has a write from a copy, and has gone on from that.
+fn lose_after_a_copy(pause: Duration) -> Script {
+    let mut cluster = cluster(Plan { backlog_bytes: 0, ..plan() });
+    cluster.take_archive_away(LONG * 3);
+    let isolation = cluster.isolate(&[3]);
+    cluster.commit(4, &["k1", "k0"]);
+    cluster.run_for(LONG);
+    cluster.lift(isolation);
+    cluster.run_until(|it| it.count(Event::CopyInstalled) > 0);
+    cluster.run_for(pause);
+    cluster.commit(4, &["k0"]);
+    cluster.run_until(|it| it.stored_value(3, "k0").as_deref() == Some("1,2,3,"));
+    cluster.lose(&[1, 2]);
+    cluster
+}
+
+#[test]
+fn the_command_stops_at_a_gap_between_the_slices_of_the_lost_keys() {
+    let mut cluster = lose_after_a_copy(LONG / 5);
+    cluster.let_recovery_reach(None);
+    cluster.run_for(LONG * 4);
+    assert!(cluster.recovery_obstacle().is_some_and(|(_, what)| what.contains("a gap")));
+}
+
+#[test]
+fn the_log_of_a_survivor_that_has_taken_a_copy_is_refused() {
+    let mut cluster = lose_after_a_copy(Duration::ZERO);
+    let draft = cluster.recover();
+    assert_eq!((counts(draft), draft.unseen[0].1), ([1, 0, 0], false));
+    assert_eq!(lists(&mut cluster), ["1,", "1,2,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn founders_that_all_restart_after_their_loads_load_again() {
+    let mut cluster = cluster(plan());
+    cluster.lose(&[1, 2]);
+    cluster.let_recovery_reach(None);
+    cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(step, _)| step == "loading"));
+    for machine in 3..=7 {
+        cluster.kill(machine);
+        cluster.start(machine);
+    }
+    assert_eq!(counts(cluster.recover()), [0, 0, 0]);
+    cluster.commit(4, &["k0", "k1"]);
+    assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
+    cluster.finish_recovered();
+}
+
+/// Together they are still a majority under their old map.
+#[test]
+fn lost_nodes_that_return_together_change_nothing_and_give_up_their_disks() {
+    let mut cluster = cluster(plan());
+    cluster.lose(&[1, 2]);
+    assert_eq!(counts(cluster.recover()), [0, 0, 0]);
+    let isolation = cluster.isolate(&[1, 2]);
+    for machine in [1, 2] {
+        cluster.expect_set_aside(machine);
+        cluster.start(machine);
+    }
+    cluster.run_for(LONG);
+    let false_call = cluster.append(1, &["k0"]);
+    _ = cluster.await_reply(false_call);
+    cluster.commit(4, &["k0", "k1"]);
+    cluster.lift(isolation);
+    cluster.run_until(|it| {
+        [1, 2].iter().all(|&m| it.is_running(m) && it.node(m).id().is_some_and(|id| id.0 > 7))
+    });
+    assert_eq!(lists(&mut cluster), ["1,3,", "1,3,"]);
+    cluster.finish_recovered();
+}

@@ -12,6 +12,7 @@ use tessera_model::*;
 use tessera_protocol::disk::{
     Completion, Met, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Write, Writes,
 };
+use tessera_protocol::snapshot::{PinId, PinRead, Selection};
 use tessera_store::{Options, Scans, Store};
 
 const FOR_GOOD: u64 = 0;
@@ -117,6 +118,22 @@ fn a_scan_finds_the_rows_of_its_age_however_late_it_runs() {
     let late = node.begin_scan(150);
     node.await_dropping(&Span::data(), 300, 0..900);
     assert_eq!(count(late), 100);
+    node.await_dropping(&Span::data(), 300, 900..1000);
+}
+
+#[test]
+fn a_pin_keeps_the_rows_of_its_age_until_it_is_let_go() {
+    let (node, pin, age) = (Node::new(), PinId(1), Age(time(150)));
+    node.put(0..900, 100);
+    node.put(900..1000, 200);
+    node.store.pin(pin, age).unwrap();
+    node.await_dropping(&Span::data(), 300, 0..900);
+    let selection = Selection { span: Span::data(), reverse: false, suffix: Key::default(), rows_max: 9999 };
+    let (page_bytes, work_bytes) = (1 << 30, 1 << 30);
+    let read = PinRead { id: ReadId(0), pin, selection, age, corrections: vec![], page_bytes, work_bytes };
+    let read = node.store.read(ReadWork::Pinned(read.into())).unwrap();
+    assert!(matches!(read, Completion::PinRead { page: Some(page), .. } if page.rows().count() == 100));
+    node.store.unpin(pin);
     node.await_dropping(&Span::data(), 300, 900..1000);
 }
 

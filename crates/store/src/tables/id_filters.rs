@@ -63,7 +63,7 @@ fn split(filter: &[u8]) -> Option<(&[u8], &[u8], Suffixes)> {
 struct Tail {
     family: Family,
     reaches: Reaches,
-    endings: Option<Endings>,
+    endings: Endings,
     ids: Suffixes,
 }
 
@@ -100,23 +100,22 @@ unsafe fn lent<'a>(bytes: *const u8, length: usize) -> &'a [u8] {
 }
 
 extern "C" fn begin(family: Family) -> Box<Tail> {
-    let endings = (family == Family::Long).then(Endings::default);
-    Box::new(Tail { family, reaches: Reaches::default(), endings, ids: Suffixes::NONE })
+    Box::new(Tail { family, reaches: Reaches::default(), endings: Endings::default(), ids: Suffixes::NONE })
 }
 
 /// Returns whether the key has an id.
 unsafe extern "C" fn add(tail: &mut Tail, key: *const u8, length: usize) -> bool {
     // SAFETY: C++ lends the key.
     let key = unsafe { lent(key, length) };
-    if let Some(endings) = &mut tail.endings {
+    if tail.family == Family::Long {
         tail.reaches.add(key);
-        endings.add(key);
+        tail.endings.add(key);
     }
     tail.family.id_in(key).inspect(|id| tail.ids.add(*id)).is_some()
 }
 
 unsafe extern "C" fn finish(Tail { reaches, endings, ids, .. }: &Tail, take: Take, to: *mut c_void) {
-    let reaches = [reaches.encode(), endings.as_ref().map_or(vec![], Endings::encode)].concat();
+    let reaches = [reaches.encode(), endings.encode()].concat();
     let bytes = [&reaches[..], &(reaches.len() as u16).to_le_bytes(), &ids.encode(), &END].concat();
     // SAFETY: the caller gives a function and the argument that it is meant for.
     unsafe { take(to, bytes.as_ptr(), bytes.len()) }

@@ -182,34 +182,26 @@ fn a_snapshot_outlasts_one_move_and_is_lost_with_a_second() {
     cluster.finish();
 }
 
-/// `V3-read-through-a-clear`.
+/// `V3-read-through-a-clear`. 1 is asked first, and leaves the range while its store has the read.
 #[test]
 fn a_page_that_was_read_while_its_rows_were_cleared_is_not_given() {
     let mut plan = plan(ONE);
     (plan.verifies_all_writes, plan.timing.request) = (false, ms(30_000));
     let mut cluster = Script::with(plan);
     cluster.commit(7, &["k0"]);
-    let snapshots = [(); 8].map(|()| cluster.snapshot(7));
+    let snapshot = cluster.snapshot(7);
     let unasked = cluster.discard_messages(|parcel, message| {
         parcel.to.0 != 1 && matches!(about(message), Some(AboutSnapshot::Read(..)))
     });
-    // The reader stays on the old map, as one does whose answer comes before the news.
-    let deaf = cluster.hold(|parcel| parcel.to.0 == 7);
-    cluster.stall_reads(1, ms(6000));
-    snapshots.iter().for_each(|&snapshot| cluster.begin_page(7, snapshot));
+    cluster.hang_pages(1, ms(20_000));
+    cluster.begin_page(7, snapshot);
     cluster.run_for(ms(1500));
-    let pages = cluster.hold_messages(|_, message| {
-        matches!(about(message), Some(AboutSnapshot::Page(_, page, _)) if page.rows().next().is_none())
-    });
-    cluster.kill(3);
-    cluster.start(3);
     move_and_settle(&mut cluster, 1, 4);
-    cluster.run_for(ms(6000));
+    let pages = cluster.hold_messages(|_, message| matches!(about(message), Some(AboutSnapshot::Page(..))));
+    cluster.run_for(ms(19_000));
     assert!(cluster.held(pages).is_empty());
-    [unasked, deaf].into_iter().for_each(|rule| cluster.lift(rule));
-    for snapshot in snapshots {
-        assert_eq!(cluster.await_pages(7, snapshot).unwrap(), "k0=1,");
-    }
+    [unasked, pages].into_iter().for_each(|rule| cluster.lift(rule));
+    assert_eq!(cluster.await_pages(7, snapshot).unwrap(), "k0=1,");
     cluster.finish();
 }
 

@@ -19,12 +19,17 @@ use crate::tables::{Tables, id_filters, keys_of, path_of};
 const PLACES: usize = 8;
 /// Two places are stored as one [reach](super::Reaches) after a prefix of no length, which no scan looks for.
 const PIECE_BYTES: usize = 2 + Suffixes::BYTES;
+/// A table with fewer is soon read, and is spared the bytes.
+const KEYS_MIN: usize = 128;
 /// A table that has come since is simply read.
 const LISTING_LIFETIME: Duration = Duration::from_secs(1);
 
-/// For each place from the end, a bit for the low seven bits of each byte. It is stored, so it must never change.
 #[derive(Default)]
-pub struct Endings([u128; PLACES]);
+pub struct Endings {
+    /// For each place from the end, a bit for the low seven bits of each byte. It is stored, so it must never change.
+    places: [u128; PLACES],
+    added: usize,
+}
 
 fn bit(byte: u8) -> u128 {
     1 << (byte & 0x7F)
@@ -33,11 +38,12 @@ fn bit(byte: u8) -> u128 {
 impl Endings {
     #[inline]
     pub fn add(&mut self, key: &[u8]) {
-        self.0.iter_mut().zip(key.iter().rev()).for_each(|(bytes, byte)| *bytes |= bit(*byte));
+        self.places.iter_mut().zip(key.iter().rev()).for_each(|(bytes, byte)| *bytes |= bit(*byte));
+        self.added += 1;
     }
 
     fn admits(&self, suffix: &[u8]) -> bool {
-        self.0.iter().zip(suffix.iter().rev()).all(|(bytes, byte)| bytes & bit(*byte) != 0)
+        self.places.iter().zip(suffix.iter().rev()).all(|(bytes, byte)| bytes & bit(*byte) != 0)
     }
 
     /// It goes behind the reaches. Each piece has a sum, so that a flipped bit denies no key.
@@ -45,14 +51,14 @@ impl Endings {
         let piece = |&[one, other]: &[u128; 2]| {
             [0, 0].into_iter().chain([one, other, one ^ other].map(u128::to_le_bytes).concat())
         };
-        self.0.as_chunks().0.iter().flat_map(piece).collect()
+        self.places.as_chunks().0.iter().filter(|_| self.added >= KEYS_MIN).flat_map(piece).collect()
     }
 
     /// `None` says nothing.
     pub fn decode(reaches: &[u8]) -> Option<Self> {
         let mut endings = Self::default();
         let pieces = reaches.last_chunk::<{ PLACES / 2 * PIECE_BYTES }>()?.as_chunks::<PIECE_BYTES>().0;
-        for (pair, piece) in endings.0.as_chunks_mut().0.iter_mut().zip(pieces) {
+        for (pair, piece) in endings.places.as_chunks_mut().0.iter_mut().zip(pieces) {
             let numbers = piece.strip_prefix(&[0, 0])?.as_chunks().0;
             let [one, other, sum] = array::from_fn(|index| u128::from_le_bytes(numbers[index]));
             *pair = (one ^ other == sum).then_some([one, other])?;

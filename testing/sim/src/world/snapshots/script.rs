@@ -82,10 +82,9 @@ impl Script {
         self.world.machines[MachineId(machine)].disk.store.pins.count()
     }
 
-    /// The machine's store reads nothing for so long.
-    pub fn stall_reads(&mut self, machine: u32, length: Duration) {
-        let until = self.world.now + length;
-        self.world.machines[MachineId(machine)].stalled_until[crate::disk::Lane::Reads as usize] = until;
+    /// The machine's store begins no page for so long.
+    pub fn hang_pages(&mut self, machine: u32, length: Duration) {
+        self.world.machines[MachineId(machine)].pages_hang_until = self.world.now + length;
     }
 
     #[track_caller]

@@ -45,7 +45,7 @@ impl Options {
         fit(&mut resources.store.reserve_bytes, 8);
         // Each attempt on its way is written twice to the journal and once to the store.
         fit_size(&mut limits.record_bytes, 24);
-        fit(&mut limits.backlog_bytes, 24);
+        fit(&mut limits.backlog_bytes, 2);
         fit(&mut resources.store.backlog_bytes, 24);
         fit(&mut resources.journal.spare_bytes_max, 24);
         fit_size(&mut limits.checkpoint_bytes, 96);

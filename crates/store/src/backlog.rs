@@ -3,6 +3,8 @@
 //! Whoever misses a block takes a fresh copy of the range, so nothing here is synced and no failure
 //! is an error: the block is simply gone. The files outlast the process, for when a copy will not do.
 //!
+//! The ring always has its least size. Blocks that a peer still lacks may take an [`Extension`] beyond that.
+//!
 //! ```text
 //! file    blocks with consecutive ids, and named after the first
 //! block   its length (u32), its bytes, their checksum
@@ -13,6 +15,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,7 +25,7 @@ use tessera_protocol::disk::BlockId;
 
 use crate::checksum;
 
-/// The oldest blocks are dropped a file at a time, and a file holds about this share of the most.
+/// The oldest blocks are dropped a file at a time, and a file holds about this share of the ring.
 const FILES: u64 = 16;
 const EXTENSION: &str = "blocks";
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -30,11 +34,34 @@ const IDS_PER_INCARNATION: u64 = 1 << 40;
 
 pub struct Backlog {
     folder: PathBuf,
-    bytes_max: u64,
+    least_bytes: u64,
+    extension: Arc<Extension>,
     /// Oldest first.
     runs: VecDeque<Run>,
     cleared_below: BlockId,
     budget: DiskBudget,
+}
+
+/// What the ring has beyond its least size. Other threads use it while the ring waits for the disk.
+#[derive(Default)]
+pub struct Extension {
+    bytes: AtomicU64,
+    bytes_max: AtomicU64,
+    needed_from: AtomicU64,
+}
+
+impl Extension {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn allow(&self, bytes_max: u64) {
+        self.bytes_max.store(bytes_max, Relaxed);
+    }
+
+    pub fn need_from(&self, first: BlockId) {
+        self.needed_from.store(first.0, Relaxed);
+    }
 }
 
 /// One file of blocks with consecutive numbers.
@@ -59,17 +86,22 @@ impl Run {
 }
 
 impl Backlog {
-    pub fn open(folder: PathBuf, bytes_max: u64, budget: DiskBudget) -> io::Result<Self> {
+    pub fn open(folder: PathBuf, least_bytes: u64, budget: DiskBudget) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let mut runs: Vec<_> =
             crate::folder::list(&folder)?.iter().filter_map(|path| Run::open(path)).collect();
         runs.sort_by_key(|run| run.first);
-        let mut backlog = Self { folder, bytes_max, runs: runs.into(), cleared_below: BlockId(0), budget };
+        let (runs, extension) = (runs.into(), Arc::default());
+        let mut backlog = Self { folder, least_bytes, extension, runs, cleared_below: BlockId(0), budget };
         // Each short incarnation leaves a small file.
-        while backlog.bytes() > bytes_max || backlog.files() > 2 * FILES as usize {
+        while backlog.bytes() > least_bytes || backlog.files() > 2 * FILES as usize {
             backlog.drop_oldest();
         }
         Ok(backlog)
+    }
+
+    pub fn extension(&self) -> Arc<Extension> {
+        self.extension.clone()
     }
 
     pub fn files(&self) -> usize {
@@ -130,16 +162,13 @@ impl Backlog {
 
     fn append(&mut self, id: BlockId, encoded: &[u8]) -> io::Result<()> {
         let bytes = encoded.len() as u64;
-        while self.bytes() + bytes > self.bytes_max {
-            if !self.drop_oldest() {
-                return Ok(());
-            }
+        if !self.make_room(bytes) {
+            return Ok(());
         }
+        let file_bytes = self.least_bytes.max(self.bytes()) / FILES;
         let run = match self.runs.back_mut() {
             Some(run)
-                if run.next() == id
-                    && run.offsets.last() == Some(&run.bytes)
-                    && run.bytes < self.bytes_max / FILES =>
+                if run.next() == id && run.offsets.last() == Some(&run.bytes) && run.bytes < file_bytes =>
             {
                 run
             }
@@ -151,12 +180,32 @@ impl Backlog {
         crate::folder::trickle(&self.budget, Work::Backlog, &run.file, run.bytes, encoded)?;
         run.bytes += bytes;
         run.offsets.push(run.bytes);
+        self.measure();
         Ok(())
+    }
+
+    /// Drops what may not stay beside so many new bytes. Returns false if they would not fit even alone.
+    pub fn make_room(&mut self, bytes: u64) -> bool {
+        let Extension { bytes_max, needed_from, .. } = &*self.extension;
+        let (extra, needed_from) = (bytes_max.load(Relaxed), BlockId(needed_from.load(Relaxed)));
+        loop {
+            let is_needed = self.runs.front().is_none_or(|oldest| oldest.next() > needed_from);
+            if self.bytes() + bytes <= self.least_bytes + if is_needed { extra } else { 0 } {
+                return true;
+            } else if !self.drop_oldest() {
+                return false;
+            }
+        }
+    }
+
+    fn measure(&self) {
+        self.extension.bytes.store(self.bytes().saturating_sub(self.least_bytes), Relaxed);
     }
 
     fn drop_oldest(&mut self) -> bool {
         let Some(run) = self.runs.pop_front() else { return false };
         self.budget.remove_file(&self.path(run.first)).ok();
+        self.measure();
         true
     }
 
@@ -194,6 +243,28 @@ mod tests {
 
         Backlog::open(folder.clone(), 0, DiskBudget::default()).unwrap();
         assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn only_blocks_that_are_needed_extend_the_ring_and_only_as_far_as_is_allowed() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut backlog = Backlog::open(directory.path().into(), 10_000, DiskBudget::default()).unwrap();
+        let extension = backlog.extension();
+        extension.allow(1_000_000);
+        (0..5_000).for_each(|number| backlog.spill(BlockId(number), &vec![0_u8; 100]));
+        let mut first_kept = || {
+            backlog.make_room(0);
+            assert!(backlog.files() < 100, "{}", backlog.files());
+            (0..5_000).find(|&number| backlog.recall::<Vec<u8>>(BlockId(number)).is_some()).unwrap()
+        };
+        assert!(first_kept() == 0 && extension.bytes() > 500_000);
+        extension.need_from(BlockId(1_000));
+        assert!((900..=1_000).contains(&first_kept()));
+        extension.allow(200_000);
+        assert!((3_000..3_500).contains(&first_kept()) && extension.bytes() <= 200_000);
+        extension.need_from(BlockId(5_000));
+        backlog.make_room(0);
+        assert_eq!(extension.bytes(), 0);
     }
 
     #[test]

@@ -20,6 +20,8 @@ const EXHAUSTED_PARTS: u64 = 16;
 const RESUME_PARTS: u64 = 8;
 /// The change log makes way while less than one part in this many is left beyond the reserve, down to as much.
 const LOG_PARTS: u64 = 2;
+/// A backlog of so many times the tables costs a straggler about as much as a copy does (`journal/a-backlog-that-fits.md`).
+const BACKLOG_PER_TABLE_BYTE: u64 = 3;
 
 pub struct Measurement {
     pub headroom: Headroom,
@@ -42,6 +44,7 @@ impl Store {
         let reserve = self.options.reserve_bytes;
         let mut headroom = self.headroom.lock();
         let ample = if *headroom == Headroom::Ample { reserve } else { reserve + reserve / RESUME_PARTS };
+        self.limit_backlog()?;
         self.limit_changelog()?;
         let mut spare = spare_bytes(&self.rows, ample)?;
         if spare < ample && self.thinning.lock().thin(&self.folder, self.losses.spans()) {
@@ -64,6 +67,17 @@ impl Store {
         })
     }
 
+    /// It leaves as much free as it takes beyond its least size, and a second reserve. So it is gone long before the disk is short.
+    fn limit_backlog(&self) -> Result<(), Error> {
+        let worth = self.rows.tables.live_bytes() * BACKLOG_PER_TABLE_BYTE;
+        let kept = 2 * self.options.reserve_bytes + self.staging.spanned_bytes();
+        let room = (spare_bytes(&self.rows, 0)? + self.yielding_bytes()).saturating_sub(kept);
+        self.backlog_extension.allow(worth.min(room / 2));
+        // If it is busy, its next spill does this.
+        self.backlog.try_lock().iter_mut().for_each(|backlog| _ = backlog.make_room(0));
+        Ok(())
+    }
+
     /// A gap in the archive is better than a disk that refuses writes. But until the headroom is critical, the log keeps
     /// room for the writes that are on their way to an archive that works.
     fn limit_changelog(&self) -> Result<(), Error> {
@@ -83,11 +97,17 @@ impl Store {
         self.room_beyond(self.options.reserve_bytes + self.staging.spanned_bytes())
     }
 
-    /// What is being freed counts, or the remains of a broken copy would keep out the next. So does the change log, which makes way.
+    /// The change log counts, since it makes way.
     fn room_beyond(&self, kept: u64) -> Result<u64, Error> {
+        Ok((spare_bytes(&self.rows, kept)? + self.yielding_bytes() + self.changelog.bytes())
+            .saturating_sub(kept))
+    }
+
+    /// The backlog's extension and what is being freed. Otherwise the remains of a broken copy would keep out the next.
+    fn yielding_bytes(&self) -> u64 {
         // A quota goes by the files' names, and so has counted it already.
         let freeing = if self.options.quota.is_some() { 0 } else { self.budget().usage().bytes_to_free };
-        Ok((spare_bytes(&self.rows, kept)? + freeing + self.changelog.bytes()).saturating_sub(kept))
+        freeing + self.backlog_extension.bytes()
     }
 }
 

@@ -18,6 +18,7 @@ pub struct Options {
     pub level_unit_bytes: u64,
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,
+    /// What the backlog may always take. It takes more while a peer needs that, and the disk has room.
     pub backlog_bytes: u64,
     /// The most writes that wait for an archive that is away.
     pub changelog_bytes: u64,

@@ -54,7 +54,7 @@ pub struct Limits {
     pub paced_nodes: usize,
     /// Bytes of journal between checkpoints.
     pub checkpoint_bytes: usize,
-    /// Bytes of the backlog that are kept track of. The store has a budget of its own.
+    /// Bytes of the backlog that are kept track of. The store keeps as many of them as its disk has room for.
     pub backlog_bytes: u64,
     /// Bytes of a copy that are read, and staged, at once.
     pub chunk_bytes: usize,
@@ -69,6 +69,11 @@ impl Limits {
     /// Bytes of a copy that travel at once, and that a transaction's packet may therefore wait behind.
     pub(crate) fn piece_bytes(&self) -> usize {
         (self.chunk_bytes / 16).max(64)
+    }
+
+    /// The least that a block counts for, so that the backlog's index has at most 262,144 entries.
+    pub(crate) fn least_block_bytes(&self) -> usize {
+        ((self.backlog_bytes >> 18) as usize).max(4 << 10)
     }
 
     /// Of the preimages that all replicas together keep for stragglers, which each checkpoint repeats.
@@ -127,7 +132,7 @@ impl Default for Limits {
             forecast_queue: 16,
             paced_nodes: 64,
             checkpoint_bytes: 256 << 20,
-            backlog_bytes: 1 << 30,
+            backlog_bytes: 128 << 30,
             chunk_bytes: 512 << 10,
             tail_bytes: 64 << 20,
         }

@@ -6,7 +6,7 @@ use tessera_model::{Epoch, NodeId, RangeId, Reply, Span, Ticket, Timestamp};
 use crate::context::trace::Note;
 use crate::format::attempt::{Part, ShareId};
 use crate::format::backup::{BaseChunk, Order};
-use crate::format::disk::{BulkWork, DeferredScans, JournalWork, ReadWork, StoreWork};
+use crate::format::disk::{BlockId, BulkWork, DeferredScans, JournalWork, ReadWork, StoreWork};
 use crate::format::dispute::Dispute;
 use crate::format::snapshot::SnapshotReply;
 use crate::{Comparison, Envelope, Shelved};
@@ -27,6 +27,8 @@ pub struct Output {
     pub deferred_scans: Option<DeferredScans>,
     pub reads: Vec<ReadWork>,
     pub bulk: Vec<BulkWork>,
+    /// No holder lacks a block of the backlog before this one.
+    pub needed_blocks: Option<BlockId>,
     pub shipping: Option<Order>,
     /// `None` if the node cannot give those rows now.
     pub bases: Vec<(Ticket, Option<BaseChunk>)>,
@@ -53,7 +55,7 @@ impl Output {
         #[rustfmt::skip]
         let Self {
             envelopes, replies, changes, comparisons, journal, store, reads, bulk, bases, nows, evaluated, evaluated_early,
-            disputes, notes, snapshots, deferred_scans: None, shipping: None, frees_old_files: false, exit: None,
+            disputes, notes, snapshots, deferred_scans: None, needed_blocks: None, shipping: None, frees_old_files: false, exit: None,
         } = lane else { unreachable!("what concerns the whole node is the member's business") };
         self.envelopes.extend(envelopes);
         self.replies.extend(replies);

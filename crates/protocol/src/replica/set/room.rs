@@ -9,10 +9,24 @@ use crate::context::Context;
 use crate::context::report::Event;
 use crate::format::floor::Floors;
 use crate::format::message::Progress;
+use crate::replica::catch_up::Holdings;
 
 impl Replicas {
     pub fn expire_without_writes(&mut self, context: &mut Context) {
         self.mark_dirty_if(|replica| replica.expire_without_writes(context));
+    }
+
+    /// Tells the store which blocks of the backlog some holder still lacks.
+    pub fn trim_backlogs(&mut self, context: &mut Context) {
+        let quotas = &mut context.node.quotas;
+        if quotas.first_needed_block < quotas.next_block() {
+            let firsts = self.all.values_mut().filter_map(|replica| {
+                let Replica { group, records, floors, catch_up, .. } = &mut **replica;
+                catch_up.backlog.trim(Holdings { group, floors, records })
+            });
+            quotas.first_needed_block = firsts.min().unwrap_or(quotas.next_block());
+            context.output.needed_blocks = Some(quotas.first_needed_block);
+        }
     }
 
     pub fn lack_room_for_a_copy(&self) -> bool {

@@ -76,6 +76,11 @@ impl Limits {
         ((self.backlog_bytes >> 18) as usize).max(4 << 10)
     }
 
+    /// Of the effects that one replica makes ahead of their spill.
+    pub(crate) fn draft_bytes(&self) -> usize {
+        self.tail_bytes / 4
+    }
+
     /// Of the preimages that all replicas together keep for stragglers, which each checkpoint repeats.
     pub(crate) fn missed_preimage_bytes(&self) -> usize {
         (self.checkpoint_bytes / 4).max(256 << 10)

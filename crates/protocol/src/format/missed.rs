@@ -47,9 +47,18 @@ impl Missed {
     }
 
     pub fn add(&mut self, effects: &[Effect]) {
-        for write in effects.iter().flat_map(|effect| effect.writes.iter()) {
-            self.stretches.add(write.cell.key(), ());
-        }
+        effects.iter().for_each(|effect| self.add_loosely(effect));
+        self.tighten(None);
+    }
+
+    /// Call [`Self::tighten`] after the last.
+    pub fn add_loosely(&mut self, effect: &Effect) {
+        effect.writes.iter().for_each(|write| self.stretches.add(write.cell.key(), ()));
+    }
+
+    /// Also takes in these keys.
+    pub fn tighten(&mut self, keys: Option<&Stretches<()>>) {
+        keys.into_iter().for_each(|keys| self.stretches.join(keys));
         self.is_saved = false;
         self.stretches.coarsen();
     }

@@ -13,6 +13,8 @@ pub struct Backlog {
     blocks: VecDeque<Vec<u8>>,
     first: BlockId,
     bytes: usize,
+    /// As its node has last said.
+    pub needed_from: BlockId,
 }
 
 impl Backlog {

@@ -1,9 +1,11 @@
 //! A failure or a return under load costs payments milliseconds. A story names the mutants that it catches.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tessera_model::{Key, Operation};
+use tessera_protocol::message::BlockCursor;
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::{LanePlan, Parcel, Trace};
 
@@ -347,5 +349,91 @@ fn blocks_that_bring_nothing_keep_no_replica_from_fetching_bodies() {
     cluster.lift(unvetted);
     cluster.run_for(ms(4000));
     assert!(missed.iter().all(|key| cluster.stored_value(3, key).is_some()));
+    cluster.finish();
+}
+
+fn count_questions(bank: &mut Bank) -> Rc<Cell<usize>> {
+    bank.count_messages(|parcel, message| {
+        parcel.from.0 == 5 && matches!(message, Message::Share(_, ToShare::Ask { .. }))
+    })
+}
+
+/// `replaying-fetches-bodies`. Near the peak, those questions made the other fellow quiet in its turn.
+#[test]
+fn a_replica_that_replays_asks_for_no_body_when_a_fellow_pauses() {
+    let mut bank = far_behind();
+    bank.pay(50);
+    let questions = count_questions(&mut bank);
+    bank.cluster.pause(3, ms(300));
+    bank.pay(300);
+    assert!(bank.has_behind(5));
+    assert_eq!(questions.get(), 0);
+    bank.finish();
+}
+
+/// `rejoining-ends-with-a-pause`.
+#[test]
+fn a_replica_that_rejoins_asks_nothing_when_a_fellow_pauses_briefly() {
+    let mut bank = Bank::new();
+    bank.leave_out(3000);
+    bank.pay_until(|bank| bank.cluster.count(Event::BlockReplayed) > 0 && !bank.has_behind(5));
+    let questions = count_questions(&mut bank);
+    bank.cluster.pause(3, ms(100));
+    bank.pay(150);
+    assert_eq!(questions.get(), 0);
+    bank.finish();
+}
+
+/// `last-blocks-repeat`.
+#[test]
+fn the_last_blocks_bring_hardly_any_effect_twice() {
+    let mut bank = far_behind();
+    let effects = Rc::new(RefCell::new(Vec::new()));
+    let all = effects.clone();
+    bank.count_messages(move |_, message| {
+        if let Message::Range(_, ToRange::Block(_, Some(found))) = message
+            && matches!(found.0, BlockCursor::Remembered(..))
+        {
+            all.borrow_mut().extend(found.1.effects.iter().map(|effect| effect.id));
+        }
+        false
+    });
+    bank.pay_until(|bank| !bank.has_behind(5) && !bank.cluster.report(5).behind);
+    bank.pay(1000);
+    let (sent, distinct) = (effects.borrow().len(), BTreeSet::from_iter(effects.take()).len());
+    assert!(distinct > 100 && sent < distinct * 5 / 4, "{sent} for {distinct}");
+    bank.finish();
+}
+
+/// `far-straggler-awaited`. A second's records would be four times as many.
+#[test]
+fn nothing_is_remembered_for_a_replica_that_has_seconds_to_replay() {
+    let mut bank = Bank::new();
+    bank.leave_out(6000);
+    let while_away = bank.cluster.report(1).records;
+    bank.cluster.stall_store(5, ms(2500));
+    bank.pay(2000);
+    let records = bank.cluster.report(1).records;
+    assert!(bank.has_behind(5) && records < while_away * 3 / 2, "{records} after {while_away}");
+    bank.finish();
+}
+
+/// `backlog-let-go-early`, `backlog-kept-for-good`.
+#[test]
+fn the_store_keeps_blocks_for_as_long_as_a_holder_lacks_them() {
+    let mut cluster = cluster(&[&[1, 2, 3], &[1, 2, 4]]);
+    let absences = [(3, "k0"), (4, "k1")].map(|(machine, key)| {
+        let apart = cluster.isolate(&[machine]);
+        cluster.commit(1, &[key]);
+        cluster.run_for(FORGETTING * 2);
+        (apart, cluster.needed_blocks(1))
+    });
+    assert!(absences[0].1 > 0 && absences[1].1 > absences[0].1);
+    cluster.lift(absences[0].0);
+    cluster.run_for(FORGETTING * 2);
+    assert!((1..absences[1].1).contains(&cluster.needed_blocks(1)));
+    cluster.lift(absences[1].0);
+    cluster.run_for(FORGETTING * 2);
+    assert_eq!((cluster.needed_blocks(1), cluster.count(Event::CopyInstalled)), (0, 0));
     cluster.finish();
 }

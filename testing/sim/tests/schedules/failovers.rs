@@ -1,7 +1,6 @@
 //! A failure or a return under load costs payments milliseconds. A story names the mutants that it catches.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::Cell;
 use std::rc::Rc;
 
 use tessera_model::{Key, Operation};
@@ -384,24 +383,24 @@ fn a_replica_that_rejoins_asks_nothing_when_a_fellow_pauses_briefly() {
     bank.finish();
 }
 
-/// `last-blocks-repeat`.
+/// `last-blocks-repeat`. They cover about a second, and the spilled ones eight.
 #[test]
 fn the_last_blocks_bring_hardly_any_effect_twice() {
     let mut bank = far_behind();
-    let effects = Rc::new(RefCell::new(Vec::new()));
-    let all = effects.clone();
+    let (spilled, remembered) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let sums = [spilled.clone(), remembered.clone()];
     bank.count_messages(move |_, message| {
-        if let Message::Range(_, ToRange::Block(_, Some(found))) = message
-            && matches!(found.0, BlockCursor::Remembered(..))
-        {
-            all.borrow_mut().extend(found.1.effects.iter().map(|effect| effect.id));
+        if let Message::Range(_, ToRange::Block(_, Some(found))) = message {
+            let sum = &sums[usize::from(matches!(found.0, BlockCursor::Remembered(..)))];
+            sum.set(sum.get() + found.1.weight());
         }
         false
     });
     bank.pay_until(|bank| !bank.has_behind(5) && !bank.cluster.report(5).behind);
     bank.pay(1000);
-    let (sent, distinct) = (effects.borrow().len(), BTreeSet::from_iter(effects.take()).len());
-    assert!(distinct > 100 && sent < distinct * 5 / 4, "{sent} for {distinct}");
+    let (spilled, remembered) = (spilled.get(), remembered.get());
+    println!("{remembered} after {spilled}");
+    assert!((1..spilled / 5).contains(&remembered), "{remembered} after {spilled}");
     bank.finish();
 }
 

@@ -134,6 +134,11 @@ impl Context {
         self.node.cpu.pressure.is_full(self.now())
     }
 
+    /// For some seconds, they have waited long enough for chores to get less than a core.
+    pub fn is_short_of_time(&self) -> bool {
+        self.node.cpu.pressure.lasting_wait() > self.timing.easy_wait()
+    }
+
     /// A write or a read of one key has come, which chores must give way to.
     #[inline]
     pub fn note_transaction(&mut self) {

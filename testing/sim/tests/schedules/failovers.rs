@@ -360,11 +360,13 @@ fn count_questions(bank: &mut Bank) -> Rc<Cell<usize>> {
 /// `replaying-fetches-bodies`. Near the peak, those questions made the other fellow quiet in its turn.
 #[test]
 fn a_replica_that_replays_asks_for_no_body_when_a_fellow_pauses() {
-    let mut bank = far_behind();
-    bank.pay(50);
+    let mut bank = Bank::new();
+    bank.leave_out(4000);
+    bank.cluster.stall_store(5, ms(1500));
+    bank.pay(1000);
     let questions = count_questions(&mut bank);
-    bank.cluster.pause(3, ms(300));
-    bank.pay(300);
+    bank.cluster.pause(3, ms(100));
+    bank.pay(150);
     assert!(bank.has_behind(5));
     assert_eq!(questions.get(), 0);
     bank.finish();

@@ -37,8 +37,14 @@ struct Bank {
 
 impl Bank {
     fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    fn with(change: impl FnOnce(&mut Plan)) -> Self {
         let ranges = RANGES.each_ref().map(|it| &it[..]);
-        let plan = Plan { tallies: true, backlog_bytes: 1 << 30, lanes: LanePlan::Fixed(2), ..plan(&ranges) };
+        let mut plan =
+            Plan { tallies: true, backlog_bytes: 1 << 30, lanes: LanePlan::Fixed(2), ..plan(&ranges) };
+        change(&mut plan);
         let mut cluster = Script::traced(plan, Trace::default());
         (1..=6).for_each(|machine| cluster.delay(machine, HOP));
         let (now, open, shunned, longest_wait) = Default::default();
@@ -385,10 +391,11 @@ fn a_replica_that_rejoins_asks_nothing_when_a_fellow_pauses_briefly() {
     bank.finish();
 }
 
-/// `last-blocks-repeat`. They cover about a second, and the spilled ones eight.
+/// `last-blocks-repeat`. A run takes several round trips, as one of a busy range does.
 #[test]
 fn the_last_blocks_bring_hardly_any_effect_twice() {
-    let mut bank = far_behind();
+    let mut bank = Bank::with(|plan| plan.limits.chunk_bytes = 2 << 10);
+    bank.leave_out(2000);
     let (spilled, remembered) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
     let sums = [spilled.clone(), remembered.clone()];
     bank.count_messages(move |_, message| {
@@ -402,7 +409,7 @@ fn the_last_blocks_bring_hardly_any_effect_twice() {
     bank.pay(1000);
     let (spilled, remembered) = (spilled.get(), remembered.get());
     println!("{remembered} after {spilled}");
-    assert!((1..spilled / 5).contains(&remembered), "{remembered} after {spilled}");
+    assert!((1..spilled).contains(&remembered), "{remembered} after {spilled}");
     bank.finish();
 }
 
@@ -437,4 +444,19 @@ fn the_store_keeps_blocks_for_as_long_as_a_holder_lacks_them() {
     cluster.run_for(FORGETTING * 2);
     assert_eq!((cluster.needed_blocks(1), cluster.count(Event::CopyInstalled)), (0, 0));
     cluster.finish();
+}
+
+/// `passive-only-for-blocks`.
+#[test]
+fn a_voter_that_takes_a_copy_on_crowded_cores_leaves_new_attempts_to_the_others() {
+    let mut bank = Bank::with(|plan| (plan.backlog_bytes, plan.lanes) = (0, LanePlan::Fixed(1)));
+    [1, 3].into_iter().for_each(|source| bank.cluster.hang_chunks(source, ms(6000)));
+    bank.leave_out(3000);
+    bank.cluster.report_core_wait(5, ms(3));
+    bank.pay(1500);
+    let votes = bank.count_messages(|parcel, message| parcel.from.0 == 5 && is_vote(message));
+    bank.pay(100);
+    assert!(bank.has_behind(5));
+    assert_eq!(votes.get(), 0);
+    bank.finish();
 }

@@ -396,20 +396,20 @@ fn a_replica_that_rejoins_asks_nothing_when_a_fellow_pauses_briefly() {
 fn the_last_blocks_bring_hardly_any_effect_twice() {
     let mut bank = Bank::with(|plan| plan.limits.chunk_bytes = 2 << 10);
     bank.leave_out(2000);
-    let (spilled, remembered) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
-    let sums = [spilled.clone(), remembered.clone()];
+    let remembered = Rc::new(Cell::new(0));
+    let sum = remembered.clone();
     bank.count_messages(move |_, message| {
-        if let Message::Range(_, ToRange::Block(_, Some(found))) = message {
-            let sum = &sums[usize::from(matches!(found.0, BlockCursor::Remembered(..)))];
+        if let Message::Range(_, ToRange::Block(_, Some(found))) = message
+            && matches!(found.0, BlockCursor::Remembered(..))
+        {
             sum.set(sum.get() + found.1.weight());
         }
         false
     });
     bank.pay_until(|bank| !bank.has_behind(5) && !bank.cluster.report(5).behind);
     bank.pay(1000);
-    let (spilled, remembered) = (spilled.get(), remembered.get());
-    println!("{remembered} after {spilled}");
-    assert!((1..spilled).contains(&remembered), "{remembered} after {spilled}");
+    // Its ranges write about 100 kB a second, and remember less than two seconds.
+    assert!((1..200_000).contains(&remembered.get()), "{}", remembered.get());
     bank.finish();
 }
 

@@ -27,3 +27,15 @@ In a shorter run the straggler's protocol thread got a third of a core, and its 
 - Until the last block, the replica is current but gives no scan, copy, page, proof or mark, and its change log is out of order. A restart of the survivor loses the index, and the straggler's rows are then neither old nor new, which W10 does not allow for.
 
 Each of those is a new rule of safety, with new messages and facts. I judged a hurried version more dangerous than the stall, which comes only in the seconds after an absence during which the same failure would have stopped the range altogether.
+
+## A second look
+
+We looked again for something simpler, and built nothing. On four quiet cores the story stalled for 7.4 and 6.5 s with [the cheaper return](what-a-return-costs-the-survivors.md), and for 7.5 and 4.4 s without. It gave up 19,000 to 58,000 transfers.
+
+- **Full priority** it has already. Neither replay nor blocks wait while the range needs the straggler.
+- **Each key's net effect** would save little. Three of a transfer's five rows are new: two ledger rows and an outcome. So even if all balances merged, three fifths of the store's work would be left, and the merging would fall on the survivor.
+- **A faster replay** has no single lever. Of the straggler's protocol threads, applying takes 30%, fetching rows 12%, fresh pages 9%, and dropping records, comparing and handing off about 6% each. The store's writer takes a third as much as those threads, so it would be the limit at three times the speed.
+- **Balances first, and new rows later,** still takes a part of the absence. It also needs a filter of the keys that are yet to come, and the same bars on scans, copies and proofs as the cure.
+
+Any way whose stall does not grow with the absence needs a record for each key that is independent of the survivor's store. Only the survivors can keep that, during every absence, just when they have least time to spare.
+The larger backlog makes the window longer: a replica that would have taken a copy, and so abstained, now replays and is waited for.

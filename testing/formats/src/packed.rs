@@ -1,6 +1,7 @@
 //! The forms within what serde sees as mere bytes: bodies, writes, outcome rows and the heads of messages.
 
 use std::any::type_name;
+use std::sync::LazyLock;
 
 use strum::VariantNames;
 use tessera_model::codec::Reader;
@@ -10,6 +11,10 @@ use tessera_protocol::body::{Action, Digest};
 use tessera_protocol::disk::Writes;
 
 use crate::{Form, Shape, decode};
+
+/// A `StampedBefore` is written as a `Before`.
+static ACTIONS: LazyLock<Vec<&str>> =
+    LazyLock::new(|| Action::VARIANTS.iter().copied().filter(|&name| name != "StampedBefore").collect());
 
 /// `encoded` has been decoded as an `owner`.
 pub fn trace(owner: &'static str, encoded: &[u8], forms: &mut Vec<Form>) {
@@ -21,11 +26,8 @@ pub fn trace(owner: &'static str, encoded: &[u8], forms: &mut Vec<Form>) {
         note(owner, Shape::Tag("Body.intent", bytes()[1]));
         let body: Body = postcard::from_bytes(encoded).expect("it was decoded before");
         for step in body.guards().chain(body.operations()) {
-            let index = Action::VARIANTS.iter().position(|&name| name == <&str>::from(step.action));
-            note(
-                type_name::<Action>(),
-                Shape::Variant("Action", Action::VARIANTS, index.expect("it has a name")),
-            );
+            let index = ACTIONS.iter().position(|&name| name == <&str>::from(step.action));
+            note(type_name::<Action>(), Shape::Variant("Action", &ACTIONS, index.expect("it has a name")));
         }
     } else if owner == type_name::<Writes>() {
         trace_writes(Reader(bytes()), note);

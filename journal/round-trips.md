@@ -88,6 +88,9 @@ The seconder now learns the decision only with the ruling, up to 15 ms late. Wha
 - **A vote that waits for an append's rows skipped the early part,** and the coordinator waited 3 ms for it.
 - **The seconder recovered attempts whose other range only lagged.** It now allows for lag.
 - **A tick that came first swallowed the timer for that recovery,** which then took 20 ms. Forecasts had that flaw too.
+- **Moves beside a late node took up to a fifth longer in their joint step,** and one seed of `pace.rs` started 69 moves for the 70 that it needs. A replica used to decline when it was told the decision, if its generation had begun to close.
+  It is no longer told, so the delegate now ends the delegation when the ruling comes. Over eight seeds the step then took 13.0 beats, against 14.3 without early parts and 16.8 before this.
+- **Fourteen old mutants survived,** since their scripts no longer reached the steps after a decision. Those scripts now run with early parts and without.
 - Forty-one scripts failed at first. Most lose or hold "the part" or "the decision", and had to learn the new messages. Two crash a coordinator as it answers, and its last packet now outlived it and exposed their old disk.
   One allowed 150 calls to leave a line in a millisecond, where 176 now did for 142 answers. I first blamed two rounds in one millisecond, and was wrong. It now bounds the calls by the answers.
 

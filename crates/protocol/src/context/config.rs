@@ -50,6 +50,8 @@ pub struct Limits {
     pub delegated_ranges: usize,
     /// Attempts in a cell's queue up to which a write to it may be seconded by a forecast. Each has to be looked at.
     pub forecast_queue: usize,
+    /// Only tests turn this off, to reach the steps that follow a decision and that early parts mostly spare.
+    pub early_parts: bool,
     /// Members from which on a node that is far behind is sent fewer packets. Fewer are held back well enough by their windows.
     pub paced_nodes: usize,
     /// Bytes of journal between checkpoints.
@@ -135,6 +137,7 @@ impl Default for Limits {
             hot_wait_percent: 25,
             delegated_ranges: 32,
             forecast_queue: 16,
+            early_parts: true,
             paced_nodes: 64,
             checkpoint_bytes: 256 << 20,
             backlog_bytes: 128 << 30,

@@ -50,7 +50,7 @@ fn choose_from(
 
 /// Whether it is a star whose voters will be asked for early parts only with the proposal, and need no notices until then.
 pub(crate) fn is_asked_late(context: &Context, share: &Share) -> bool {
-    share.route.is_star() && context.map.version().has_early_parts() && suits(context, share)
+    share.route.is_star() && context.has_early_parts() && suits(context, share)
 }
 
 /// As [`choose`], but counting from the coordinator's own zone or region. Early parts go by three hops, and the first is then short.

@@ -149,22 +149,25 @@ fn payments_that_pass_each_other_stay_delegated() {
 
 #[test]
 fn a_chain_of_writes_to_one_key_takes_no_round_trip_for_each() {
-    let mut cluster = two_ranges();
-    let calls = Vec::from_iter((0..100).map(|number| cluster.append(1, &[&format!("k0.{number}"), "k1"])));
-    let waits = Vec::from_iter(calls.into_iter().map(|call| cluster.await_wait(call)));
-    assert!(waits.iter().all(|&wait| wait < ms(3)), "{waits:?}");
-    cluster.finish();
+    Script::with_and_without_early_parts(|| {
+        let mut cluster = two_ranges();
+        let calls =
+            Vec::from_iter((0..100).map(|number| cluster.append(1, &[&format!("k0.{number}"), "k1"])));
+        let waits = Vec::from_iter(calls.into_iter().map(|call| cluster.await_wait(call)));
+        assert!(waits.iter().all(|&wait| wait < ms(3)), "{waits:?}");
+        cluster.finish();
+    });
 }
 
 #[test]
 fn a_replica_that_freezes_as_it_is_chosen_costs_no_timeout() {
     for frozen in [2, DELEGATE, SECONDER] {
-        let mut cluster = two_ranges();
-        // It has voted, and its part waits for a fellow's notice.
+        let mut plan = Plan { tallies: true, ..unbundled(plan(&RANGES)) };
+        plan.limits.early_parts = false;
+        let mut cluster = settled(plan);
         let (call, choice) = write_until(&mut cluster, move |parcel, message| {
-            parcel.to.0 == frozen && matches!(message, Message::Range(_, ToRange::Notice(_)))
+            parcel.to.0 == frozen && matches!(message, Message::Share(_, ToShare::Delegated { .. }))
         });
-        cluster.run_for(ms(1) / 4);
         cluster.pause(frozen, FORGETTING);
         cluster.lift(choice);
         assert_prompt(&mut cluster, call);
@@ -172,32 +175,51 @@ fn a_replica_that_freezes_as_it_is_chosen_costs_no_timeout() {
     }
 }
 
+/// It has voted, and its part waits for a fellow's notice.
 #[test]
-fn a_replica_that_is_dead_slow_or_without_its_rows_is_not_chosen() {
-    let faults: [fn(&mut Script); 4] = [
-        |cluster| cluster.kill(DELEGATE),
-        |cluster| cluster.pause(DELEGATE, FORGETTING),
-        |cluster| cluster.delay(DELEGATE, ms(50)),
-        |cluster| {
-            cluster.stall_bulk(DELEGATE, FORGETTING);
-            cluster.lose_rows(DELEGATE, 2);
-            cluster.start(DELEGATE);
-            cluster.run_until(|cluster| cluster.report(DELEGATE).ranges[0].condition == Condition::Damaged);
-        },
-    ];
-    for fault in faults {
+fn a_replica_that_freezes_before_its_early_part_costs_no_timeout() {
+    for frozen in [2, DELEGATE, SECONDER] {
         let mut cluster = two_ranges();
-        fault(&mut cluster);
-        let before = (cluster.count(Event::Delegated), detours(&cluster));
-        for _ in 0..10 {
-            cluster.run_for(ms(30));
-            let call = pay(&mut cluster, 1, 1);
-            assert_prompt(&mut cluster, call);
-        }
-        assert_eq!((cluster.count(Event::Delegated), detours(&cluster)), (before.0 + 10, before.1));
-        cluster.delay(DELEGATE, ms(0));
+        let (call, notice) = write_until(&mut cluster, move |parcel, message| {
+            parcel.to.0 == frozen && matches!(message, Message::Range(_, ToRange::Notice(_)))
+        });
+        cluster.run_for(ms(1) / 4);
+        cluster.pause(frozen, FORGETTING);
+        cluster.lift(notice);
+        assert_prompt(&mut cluster, call);
         cluster.finish();
     }
+}
+
+#[test]
+fn a_replica_that_is_dead_slow_or_without_its_rows_is_not_chosen() {
+    Script::with_and_without_early_parts(|| {
+        let faults: [fn(&mut Script); 4] = [
+            |cluster| cluster.kill(DELEGATE),
+            |cluster| cluster.pause(DELEGATE, FORGETTING),
+            |cluster| cluster.delay(DELEGATE, ms(50)),
+            |cluster| {
+                cluster.stall_bulk(DELEGATE, FORGETTING);
+                cluster.lose_rows(DELEGATE, 2);
+                cluster.start(DELEGATE);
+                cluster
+                    .run_until(|cluster| cluster.report(DELEGATE).ranges[0].condition == Condition::Damaged);
+            },
+        ];
+        for fault in faults {
+            let mut cluster = two_ranges();
+            fault(&mut cluster);
+            let before = (cluster.count(Event::Delegated), detours(&cluster));
+            for _ in 0..10 {
+                cluster.run_for(ms(30));
+                let call = pay(&mut cluster, 1, 1);
+                assert_prompt(&mut cluster, call);
+            }
+            assert_eq!((cluster.count(Event::Delegated), detours(&cluster)), (before.0 + 10, before.1));
+            cluster.delay(DELEGATE, ms(0));
+            cluster.finish();
+        }
+    });
 }
 
 /// The direct exchange would only add to its load. The other range's replicas have not heard from it, and so not of its lag.
@@ -278,22 +300,24 @@ fn an_attempt_is_finished_although_the_count_is_lost_with_its_delegate() {
 
 #[test]
 fn all_the_payments_of_a_coordinator_that_fails_are_released_at_once() {
-    for (fail, (machine, account)) in
-        FAILURES.into_iter().flat_map(|fail| [(3, 0), (6, 1)].map(|it| (fail, it)))
-    {
-        let mut cluster = two_ranges();
-        let delegated = cluster.count(Event::Delegated);
-        cluster.discard_messages(|parcel, message| parcel.to.0 == 7 && gives_part(message));
-        pay(&mut cluster, 7, 0);
-        cluster.run_for(ms(1));
-        (0..50).for_each(|_| _ = pay(&mut cluster, 7, -1));
-        cluster.run_until(|cluster| cluster.count(Event::Delegated) == delegated + 51);
-        cluster.run_for(ms(1) / 2);
-        fail(&mut cluster, 7);
-        let call = cluster.write(machine, vec![], vec![Operation::Add(Key::new(ACCOUNTS[account]), 1)]);
-        assert_prompt(&mut cluster, call);
-        cluster.finish();
-    }
+    Script::with_and_without_early_parts(|| {
+        for (fail, (machine, account)) in
+            FAILURES.into_iter().flat_map(|fail| [(3, 0), (6, 1)].map(|it| (fail, it)))
+        {
+            let mut cluster = two_ranges();
+            let delegated = cluster.count(Event::Delegated);
+            cluster.discard_messages(|parcel, message| parcel.to.0 == 7 && gives_part(message));
+            pay(&mut cluster, 7, 0);
+            cluster.run_for(ms(1));
+            (0..50).for_each(|_| _ = pay(&mut cluster, 7, -1));
+            cluster.run_until(|cluster| cluster.count(Event::Delegated) == delegated + 51);
+            cluster.run_for(ms(1) / 2);
+            fail(&mut cluster, 7);
+            let call = cluster.write(machine, vec![], vec![Operation::Add(Key::new(ACCOUNTS[account]), 1)]);
+            assert_prompt(&mut cluster, call);
+            cluster.finish();
+        }
+    });
 }
 
 #[test]

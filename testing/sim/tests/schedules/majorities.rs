@@ -80,21 +80,23 @@ fn an_empty_folder_does_not_replace_the_witness_of_a_copied_disk() {
 /// Without 1, the two that are left alive would be no majority of four.
 #[test]
 fn a_drain_does_not_shrink_the_system_range_onto_dead_nodes() {
-    let mut cluster = Script::new(5, &[&[1, 2, 3]]);
-    cluster.run_for(ms(100));
-    [4, 5].into_iter().for_each(|machine| cluster.crash(machine));
-    cluster.propose(1, Change::Drain(NodeId(3)));
-    cluster.run_for(ms(10_000));
-    assert_eq!(cluster.map().system_range().step(), None);
-    // A planner that has not noticed the deaths would ask for this.
-    let range = cluster.map().system_range().id;
-    let shrink = Change::Move { range, from: Some(NodeId(3)), to: None, reason: Reason::Drain };
-    cluster.propose(1, shrink);
-    cluster.run_for(ms(10_000));
-    assert_eq!(cluster.map().system_range().step(), None);
-    cluster.propose(1, Change::Activate(NodeId(3)));
-    cluster.run_until(|cluster| cluster.map().member(NodeId(3)).unwrap().standing == Standing::Active);
-    cluster.finish();
+    Script::with_and_without_early_parts(|| {
+        let mut cluster = Script::new(5, &[&[1, 2, 3]]);
+        cluster.run_for(ms(100));
+        [4, 5].into_iter().for_each(|machine| cluster.crash(machine));
+        cluster.propose(1, Change::Drain(NodeId(3)));
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.map().system_range().step(), None);
+        // A planner that has not noticed the deaths would ask for this.
+        let range = cluster.map().system_range().id;
+        let shrink = Change::Move { range, from: Some(NodeId(3)), to: None, reason: Reason::Drain };
+        cluster.propose(1, shrink);
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.map().system_range().step(), None);
+        cluster.propose(1, Change::Activate(NodeId(3)));
+        cluster.run_until(|cluster| cluster.map().member(NodeId(3)).unwrap().standing == Standing::Active);
+        cluster.finish();
+    });
 }
 
 /// 8 has asked 2 and 3, and is then paused with the change still unwritten. It must not make it on their old word.

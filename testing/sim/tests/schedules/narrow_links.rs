@@ -54,13 +54,15 @@ fn a_move_over_a_narrow_link_sends_its_range_about_once() {
 /// `copy-window-floods`. All else that the learner is sent waits behind the pieces.
 #[test]
 fn a_copy_leaves_a_narrow_link_usable() {
-    let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);
-    put_values(&mut cluster, 1, 120, 100_000);
-    cluster.narrow(4, BYTES_PER_SECOND / 2);
-    cluster.begin_move(OPERATOR, 1, 3, 4);
-    cluster.run_for(ms(8000));
-    let read = cluster.get(4, &["k1"]);
-    let wait = cluster.await_wait(read);
-    assert!(matches!(cluster.reply(read), Some(Ok(_))));
-    assert!(cluster.map().moving().next().is_some() && wait < ms(1500), "{wait:?}");
+    Script::with_and_without_early_parts(|| {
+        let mut cluster = cluster(&[&[1, 2, 3], &[5, 6, 7]]);
+        put_values(&mut cluster, 1, 120, 100_000);
+        cluster.narrow(4, BYTES_PER_SECOND / 2);
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        cluster.run_for(ms(8000));
+        let read = cluster.get(4, &["k1"]);
+        let wait = cluster.await_wait(read);
+        assert!(matches!(cluster.reply(read), Some(Ok(_))));
+        assert!(cluster.map().moving().next().is_some() && wait < ms(1500), "{wait:?}");
+    });
 }

@@ -57,18 +57,20 @@ fn a_version_is_told_again_from_the_disk_of_a_learner() {
 
 #[test]
 fn an_answer_whose_parts_come_before_the_decision_has_its_version() {
-    let mut cluster = accounts();
-    // The coordinator hears no vote, nor the word that the recoverer sends along with its part.
-    cluster.discard_messages(|parcel, message| match message {
-        Message::Proposer(_, ToProposer::Vote(_)) => true,
-        Message::Proposer(..) => {
-            parcel.envelope.messages().any(|other| matches!(other, Message::Evaluated(..)))
-        }
-        _ => false,
+    Script::with_and_without_early_parts(|| {
+        let mut cluster = accounts();
+        // The coordinator hears no vote, nor the word that the recoverer sends along with its part.
+        cluster.discard_messages(|parcel, message| match message {
+            Message::Proposer(_, ToProposer::Vote(_)) => true,
+            Message::Proposer(..) => {
+                parcel.envelope.messages().any(|other| matches!(other, Message::Evaluated(..)))
+            }
+            _ => false,
+        });
+        let call = cluster.write(7, vec![], adds(&["k0"]));
+        assert!(told(&mut cluster, call).version.is_some() && cluster.count(Event::RecoveredCommit) > 0);
+        cluster.finish();
     });
-    let call = cluster.write(7, vec![], adds(&["k0"]));
-    assert!(told(&mut cluster, call).version.is_some() && cluster.count(Event::RecoveredCommit) > 0);
-    cluster.finish();
 }
 
 /// 7 proposes a timestamp that meets the deadline, but a later write reaches the replicas first.

@@ -130,21 +130,23 @@ fn a_replica_is_not_slowed_down_in_what_its_peers_have_applied() {
 
 #[test]
 fn heavy_attempts_keep_nothing_large_while_they_wait_for_another_range() {
-    const LISTS: usize = 50;
-    let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };
-    let mut cluster = with_large_lists(plan, LISTS);
-    let late = cluster.hold(|parcel| parcel.from.0 > COORDINATOR && parcel.to.0 < COORDINATOR);
-    let append = |number| cluster.append(COORDINATOR, &[&list(number), &format!("k1.{number}")]);
-    let appends: Vec<_> = (0..LISTS).map(append).collect();
-    cluster.run_for(ms(100));
-    cluster.stall_store(1, ms(200));
-    cluster.lift(late);
-    cluster.run_for(ms(50));
-    let (_, pending) = cluster.node(1).journaled_bytes();
-    assert!(pending < UNSTORED_BYTES as u64 / 4, "{pending} bytes were kept, and now wait for the store");
-    assert_committed(&mut cluster, appends);
-    (0..LISTS).for_each(|number| assert!(cluster.read(1, &list(number)).len() > LIST_BYTES + 1));
-    cluster.finish();
+    Script::with_and_without_early_parts(|| {
+        const LISTS: usize = 50;
+        let plan = Plan { limits: tight().limits, ..Plan::calm(7, &[&[1, 2, 3], &[5, 6, 7]]) };
+        let mut cluster = with_large_lists(plan, LISTS);
+        let late = cluster.hold(|parcel| parcel.from.0 > COORDINATOR && parcel.to.0 < COORDINATOR);
+        let append = |number| cluster.append(COORDINATOR, &[&list(number), &format!("k1.{number}")]);
+        let appends: Vec<_> = (0..LISTS).map(append).collect();
+        cluster.run_for(ms(100));
+        cluster.stall_store(1, ms(200));
+        cluster.lift(late);
+        cluster.run_for(ms(50));
+        let (_, pending) = cluster.node(1).journaled_bytes();
+        assert!(pending < UNSTORED_BYTES as u64 / 4, "{pending} bytes were kept, and now wait for the store");
+        assert_committed(&mut cluster, appends);
+        (0..LISTS).for_each(|number| assert!(cluster.read(1, &list(number)).len() > LIST_BYTES + 1));
+        cluster.finish();
+    });
 }
 
 #[test]

@@ -86,19 +86,21 @@ fn a_coordinator_that_freezes_before_its_ruling_holds_up_no_read_of_one_cell() {
 
 #[test]
 fn a_read_that_waits_before_the_decision_depends_on_no_delegate() {
-    for way in WITH_AND_WITHOUT_WITNESSES {
-        for reader in [SECONDER, BYSTANDER] {
-            let mut cluster = settled(way(Plan { tallies: true, ..unbundled(plan(&RANGES)) }));
-            cluster.hold_messages(|_, message| is_ruled(message));
-            let (_, votes) = write_until(&mut cluster, |parcel, message| {
-                parcel.from.0 > 3 && matches!(message, Message::Proposer(_, ToProposer::Vote(_)))
-            });
-            let call = cluster.get(reader, &["k1"]);
-            cluster.run_for(ms(2));
-            assert!(cluster.reply(call).is_none());
-            cluster.lift(votes);
-            assert_prompt(&mut cluster, call);
-            cluster.finish();
+    Script::with_and_without_early_parts(|| {
+        for way in WITH_AND_WITHOUT_WITNESSES {
+            for reader in [SECONDER, BYSTANDER] {
+                let mut cluster = settled(way(Plan { tallies: true, ..unbundled(plan(&RANGES)) }));
+                cluster.hold_messages(|_, message| is_ruled(message));
+                let (_, votes) = write_until(&mut cluster, |parcel, message| {
+                    parcel.from.0 > 3 && matches!(message, Message::Proposer(_, ToProposer::Vote(_)))
+                });
+                let call = cluster.get(reader, &["k1"]);
+                cluster.run_for(ms(2));
+                assert!(cluster.reply(call).is_none());
+                cluster.lift(votes);
+                assert_prompt(&mut cluster, call);
+                cluster.finish();
+            }
         }
-    }
+    });
 }

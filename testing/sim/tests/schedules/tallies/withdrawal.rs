@@ -227,7 +227,7 @@ fn only_a_read_across_ranges_takes_a_round_trip_to_be_confirmed() {
     for (operations, is_asked) in
         [([get("k0"), get("k0.other")], false), ([get("k0"), scan], false), ([get("k0"), get("k1")], true)]
     {
-        let mut cluster = bank(&[&[1, 2, 3], &[5, 6, 7]], 1 << 20);
+        let mut cluster = bank(&[&[1, 2, 3], &[1, 2, 3]], 1 << 20);
         let questions = cluster.hold_messages(|_, message| is_confirm(message));
         let transaction = Transaction { id: None, guards: vec![], operations: operations.into() };
         let read = cluster.submit(4, Request::Transact(transaction));

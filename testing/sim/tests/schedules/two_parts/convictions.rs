@@ -86,18 +86,20 @@ fn seals_that_are_all_wrong_stop_no_range() {
 /// The other three can give no page until they have had a copy.
 #[test]
 fn two_of_five_replicas_whose_seals_are_wrong_seal_anew() {
-    let mut cluster = funded(unattended(&[&[1, 2, 3, 4, 5]]));
-    [1, 2].into_iter().for_each(|machine| cluster.spoil_seal(machine, PAYER));
-    let no_copy = cluster.discard_messages(|_, message| asks_for_help(message));
-    for machine in 3..=5 {
-        cluster.stop(machine);
-        cluster.lose_rows(machine, 1);
-        cluster.start(machine);
-        cluster.run_for(ms(500));
-    }
-    cluster.lift(no_copy);
-    cluster.run_for(FORGETTING * 5);
-    assert_balance(&cluster, &[1, 2, 3, 4, 5], PAYER, "10");
+    Script::with_and_without_early_parts(|| {
+        let mut cluster = funded(unattended(&[&[1, 2, 3, 4, 5]]));
+        [1, 2].into_iter().for_each(|machine| cluster.spoil_seal(machine, PAYER));
+        let no_copy = cluster.discard_messages(|_, message| asks_for_help(message));
+        for machine in 3..=5 {
+            cluster.stop(machine);
+            cluster.lose_rows(machine, 1);
+            cluster.start(machine);
+            cluster.run_for(ms(500));
+        }
+        cluster.lift(no_copy);
+        cluster.run_for(FORGETTING * 5);
+        assert_balance(&cluster, &[1, 2, 3, 4, 5], PAYER, "10");
+    });
 }
 
 /// 3 has missed a split, and has lost its rows. It asks 1 for a copy, and 2 has just gone down.

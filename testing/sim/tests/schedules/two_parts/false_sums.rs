@@ -78,18 +78,20 @@ fn the_parties_of_a_dispute_that_nobody_has_won_mark_nothing_until_they_have_com
 /// `W12-void-not-replayed`. A put has hidden the wrong row, so 1 seals it anew. The power cut may spare that, and not the log's note.
 #[test]
 fn a_power_cut_brings_back_no_log_that_had_hidden_sums() {
-    for delay in 0..8 {
-        let mut cluster = archived();
-        cluster.corrupt(1, PAYER, Some("90"));
-        cluster.slow_proofs(ms(1500));
-        pass_a_debit(&mut cluster, iter::empty());
-        let put = cluster.write(11, vec![], vec![Operation::Put(Key::new(PAYER), Value::new("5"))]);
-        assert_eq!(verdict(&mut cluster, put), COMMITTED);
-        keep_news_of_shipments_from_1(&mut cluster);
-        cluster.run_until(|cluster| cluster.count(Event::SealedAnew) > 0);
-        cluster.run_for(ms(30 + 10 * delay));
-        restart(&mut cluster, &[1]);
-        cluster.run_for(FORGETTING * 5);
-        assert_the_archive_goes_on(&mut cluster);
-    }
+    Script::with_and_without_early_parts(|| {
+        for delay in 0..8 {
+            let mut cluster = archived();
+            cluster.corrupt(1, PAYER, Some("90"));
+            cluster.slow_proofs(ms(1500));
+            pass_a_debit(&mut cluster, iter::empty());
+            let put = cluster.write(11, vec![], vec![Operation::Put(Key::new(PAYER), Value::new("5"))]);
+            assert_eq!(verdict(&mut cluster, put), COMMITTED);
+            keep_news_of_shipments_from_1(&mut cluster);
+            cluster.run_until(|cluster| cluster.count(Event::SealedAnew) > 0);
+            cluster.run_for(ms(30 + 10 * delay));
+            restart(&mut cluster, &[1]);
+            cluster.run_for(FORGETTING * 5);
+            assert_the_archive_goes_on(&mut cluster);
+        }
+    });
 }

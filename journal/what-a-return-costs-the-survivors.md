@@ -29,10 +29,10 @@ In the absence's first second the median was 11 ms, against 8.4 at rest. It rose
 Making blocks took 5.7% of the protocol's threads, half for decoding effects from the journal and half for noting their keys. [We had called that cheap](a-cheap-return.md#two-voters). But it came in pieces of some milliseconds, in one lane, while all others waited at the join.
 So it took about a tenth of the time of a thread that was 85% busy. Now each attempt's effect is *drafted* as it is applied, while a holder is away, and a spill only collects those.
 
-Two smaller changes concern the return.
+Two smaller changes concerned the return, of which the first has stayed.
 
 - **The floors do not wait for a replica that has over two seconds to replay.** They had waited a second for any that answered. That doubled the survivors' records, and each report to it listed them all.
-- **A run of remembered effects goes from the asker's floors to the next that a quorum has reached.** It used to go from all that was forgotten to the source's own floors. It was made anew after every spill, and its last block often lacked a second witness.
+- **A run of remembered effects goes from the asker's floors to the next that a quorum has reached.** It used to go from all that was forgotten to the source's own floors. We expected that to be made anew after every spill, and sent many times over. It was not: in the simulator the last blocks took 148 kB without this change and 163 with it, and real runs showed no gain either. **It was taken out after the runs below,** in which *all* includes it.
 
 These are zone losses on 32 cores, with 16 ranges, four million accounts, and an absence of 6.8 s in 17. One build had a switch for each change. A star marks a run in which the cores waited over 5 s for the host's. The runs at 130,000 with a median of over 90 fell in that slow spell. Every audit was clean.
 

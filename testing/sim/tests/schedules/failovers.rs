@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tessera_model::{Key, Operation};
-use tessera_protocol::message::BlockCursor;
 use tessera_protocol::report::{Condition, Event};
 use tessera_sim::{LanePlan, Parcel, Trace};
 
@@ -391,29 +390,7 @@ fn a_replica_that_rejoins_asks_nothing_when_a_fellow_pauses_briefly() {
     bank.finish();
 }
 
-/// `last-blocks-repeat`. A run takes several round trips, as one of a busy range does.
-#[test]
-fn the_last_blocks_bring_hardly_any_effect_twice() {
-    let mut bank = Bank::with(|plan| plan.limits.chunk_bytes = 2 << 10);
-    bank.leave_out(2000);
-    let remembered = Rc::new(Cell::new(0));
-    let sum = remembered.clone();
-    bank.count_messages(move |_, message| {
-        if let Message::Range(_, ToRange::Block(_, Some(found))) = message
-            && matches!(found.0, BlockCursor::Remembered(..))
-        {
-            sum.set(sum.get() + found.1.weight());
-        }
-        false
-    });
-    bank.pay_until(|bank| !bank.has_behind(5) && !bank.cluster.report(5).behind);
-    bank.pay(1000);
-    // Its ranges write about 100 kB a second, and remember less than two seconds.
-    assert!((1..200_000).contains(&remembered.get()), "{}", remembered.get());
-    bank.finish();
-}
-
-/// `far-straggler-awaited`. A second's records would be four times as many.
+/// `far-straggler-awaited`.
 #[test]
 fn nothing_is_remembered_for_a_replica_that_has_seconds_to_replay() {
     let mut bank = Bank::new();

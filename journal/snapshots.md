@@ -83,7 +83,7 @@ An ordinary get from Python also took 12 ms on that machine. One Python process 
 
 ## Tests
 
-No seed has found a wrong page: 1,300 with snapshots in every run, of which 400 had quiet adds and lifetimes, 300 harsh wrong rows, and 300 lanes, an archive and an upgrade. In those storms 10 to 25% of the opened
+No seed has found a wrong page: 1,300 with snapshots in every run, of which 400 had quiet adds and lifetimes, 300 harsh wrong rows, and 300 lanes, an archive and an upgrade. In those storms 9 to 25% of the opened
 snapshots were lost. On real processes, 66 snapshots through 29 moves and a kill all had the same total. The harness's storms often take a majority, so only 11 of its 180 tries were read whole.
 
 The script for a clear under a read first stalled all reads of the leaver. That also stalled the move, so the clear came too late, and only its surviving mutant showed that.

@@ -48,7 +48,7 @@ before it is forwarded, and so not in doubt. That window alone gained 3%, and to
 
 **Real processes.** Forty-eight nodes shared eight cores of a busy machine, with a merchant at 2,000 a second. In two alternating pairs the p50 was 45 and 39 ms against 48 and 51 before, and the p99 207 and 326 against
 213 and 196. That shows no gain, and no loss beyond the noise. A third run began overloaded and gave up 727 transfers in its first 14 s. Its busiest gatherer was then killed, and the next frozen for 3 s. No further
-transfer was given up, and all audits were clean. Nothing has run on separate machines.
+transfer was given up, and all audits were clean. [Separate machines](crowded-nodes.md) came later.
 
 ## What failed
 

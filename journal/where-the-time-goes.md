@@ -179,6 +179,91 @@ Against 600 ranges, a turn takes a third of the time, and so does a request. It 
 The lanes take a quarter less, but `core` hardly less, and there are at least three times the packets. So a transfer at this rate costs as much CPU as before: the gain went into shorter turns.
 One sync is now a quarter of a request's time.
 
+## Six hundred nodes with version 10
+
+Three nodes ran on each of 200 machines of four cores, with the same flags, ranges and accounts, and the autopilot on. The bare round trip was 4.9 ms, with a p99 of 89.
+[The entry on crowded nodes](crowded-nodes.md) has the clients' figures and the build. The nodes gave 177,206 answers a second for 64 s, and each took 8.37 packets.
+Of those answers 22,300 were reads, which are the clients' probes.
+
+| stage, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| inbox | 6.36 | ≤ 1 | ≤ 50 | 0.98 | 3.28 | 410 |
+| line | 11.82 | ≤ 0.1 | ≤ 200 | 4.31 | 14.44 | 261 |
+| no_attempt | 12.07 | ≤ 0.1 | ≤ 200 | 7.39 | 27.17 | 319 |
+| earlier_attempts | 0.61 | ≤ 0.1 | ≤ 0.1 | 0.00 | 0.07 | 27.95 |
+| quorum | 16.19 | ≤ 10 | ≤ 200 | 10.93 | 18.21 | 98.43 |
+| last_vote | 3.79 | ≤ 0.1 | ≤ 50 | 3.56 | 4.99 | 13.23 |
+| second_round | 9.41 | ≤ 0.1 | ≤ 200 | 4.17 | 10.56 | 88.49 |
+| parts | 6.33 | ≤ 0.1 | ≤ 200 | 3.03 | 6.22 | 86.13 |
+| answer | 1.70 | ≤ 0.5 | ≤ 50 | 0.80 | 2.49 | 21.95 |
+| **whole request** | 121 | ≤ 25 | ≤ 2500 | 63.13 | 157 | 1,103 |
+
+| wait, ms | mean | p50 | p99 | the median node's mean | 90% of nodes | the last node |
+|---|--:|--:|--:|--:|--:|--:|
+| turn | 0.27 | ≤ 0.1 | ≤ 5 | 0.26 | 0.73 | 9.42 |
+| sending | 0.13 | ≤ 0.1 | ≤ 2 | 0.14 | 0.30 | 1.02 |
+| gathering | 0.64 | ≤ 0.5 | ≤ 5 | 0.64 | 1.35 | 4.27 |
+| socket | 1.66 | ≤ 0.5 | ≤ 20 | 0.84 | 2.61 | 155 |
+| lag | 0.47 | ≤ 0.2 | ≤ 5 | 0.45 | 1.23 | 11.51 |
+| hop | 10.46 | ≤ 5 | ≤ 200 | 6.36 | 15.54 | 174 |
+| sync | 2.97 | ≤ 5 | ≤ 20 | 2.92 | 6.03 | 32.00 |
+
+| threads | µs an answer | cores a node | the most | waiting for a core |
+|---|--:|--:|--:|--:|
+| core | 874 | 0.26 | 0.34 | 0.36 |
+| tessera | 149 | 0.04 | 0.13 | 0.13 |
+| journal | 105 | 0.03 | 0.04 | 0.15 |
+| store-load | 27.82 | 0.01 | 0.02 | 0.03 |
+| store-write | 23.52 | 0.01 | 0.02 | 0.03 |
+| peers | 22.17 | 0.01 | 0.28 | 0.02 |
+| bulk | 14.16 | 0.00 | 0.02 | 0.03 |
+| reserve | 13.29 | 0.00 | 0.02 | 0.01 |
+
+| the machines' cores | cores | % | µs an answer |
+|---|--:|--:|--:|
+| nodes, in their own code | 147 | 18.38 | 828 |
+| nodes, in the kernel | 76.40 | 9.56 | 431 |
+| other programs and interrupts | 286 | 35.78 | 1,613 |
+| kept back by the host | 58.91 | 7.37 | 332 |
+| idle while a disk works | 38.46 | 4.81 | 217 |
+| idle | 192 | 24.09 | 1,086 |
+
+| nodes | the quicker half | the slowest tenth | the slowest |
+|---|--:|--:|--:|
+| mean request, ms | 50.19 | 319 | 1,103 |
+| answers a second | 320 | 372 | 2,480 |
+| packets sent a second | 2,569 | 2,386 | 5,188 |
+| % of the time in turns | 25.35 | 34.89 | 82.87 |
+| % of the time that `core` waits for a core | 34.80 | 38.01 | 49.78 |
+| % of the machine kept back | 3.55 | 13.25 | 9.48 |
+| mean sync, ms | 2.58 | 6.49 | 17.65 |
+
+Release 0.9.0 then ran for 30 s on the same machines, without the light load that had opened the connections before the other run.
+
+| | 0.9.0 | version 10 |
+|---|--:|--:|
+| packets an answer | 12.46 | 8.37 |
+| `core` and `peers`, µs an answer | 673 and 610 | 874 and 22 |
+| one hop, ms | 28.1 | 10.5 |
+| quorum, second round and parts, ms | 51.8, 33.1, 49.0 | 16.2, 9.4, 6.3 |
+| recoveries a second | 2,832 | 551 |
+| the hottest account, a second | 1,324 | 6,752 |
+
+**The bottleneck has moved from all nodes to three.** In the second half minute the busiest nodes were the same three, presumably the hottest account's replicas, and their requests took about a second. Each `core` thread there ran
+for a third of the time and waited for a core for half of it. They sent 5,000 to 8,000 packets a second.
+The nodes' own code still takes 828 µs an answer, as before: the time that was freed went into more and shorter turns.
+
+At 120 servers of four cores with one node each, the three pairs had these means.
+
+| | 0.9.0 | version 10 |
+|---|--:|--:|
+| packets an answer | 5.4, 5.5, 5.3 | 4.9, 4.7, 4.9 |
+| quorum, ms | 17.2, 19.9, 20.4 | 12.7, 14.5, 12.0 |
+| second round | 10.4, 12.5, 12.9 | 6.4, 7.8, 6.0 |
+| parts | 12.4, 14.8, 15.3 | 3.2, 3.6, 2.8 |
+| no attempt, which includes the time at a gatherer | 0.5, 0.5, 0.7 | 3.7, 4.8, 3.1 |
+| `core` and `peers`, µs an answer | 437, 441, 437 | 432, 426, 436 |
+
 ## Wrong guesses
 
 We expected founding and the first connections to be the trouble, as on 249 servers. Founding took 1.8 s, and opening 40 million accounts 4 s. The nodes did warn of

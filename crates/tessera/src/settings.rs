@@ -31,7 +31,7 @@ pub struct Args {
     /// The most that one node sends for copies, each second, unless a range's writers have outrun its copy
     #[arg(long, value_name = "BYTES")]
     copy_rate: Option<ByteSize>,
-    /// Moves that the cluster starts by itself towards one node, at once
+    /// Copies of ranges that the cluster starts by itself towards one node, at once
     #[arg(long, value_name = "MOVES")]
     moves_per_node: Option<u32>,
     /// Have a node wait for absent replicas after a reboot. Turn it off only if no disk is ever restored from a snapshot

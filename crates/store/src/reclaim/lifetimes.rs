@@ -20,9 +20,11 @@ const ROWS_OF_BLOCK: usize = 4;
 const DEAD_ONE_IN: usize = 2;
 const DEAD_ONE_IN_IF_SHORT: usize = 16;
 
-/// Of each table, by its name.
-#[derive(Default)]
-pub struct Samples(HashMap<String, Sample>);
+/// Of each table of one family of values, by its name.
+pub struct Samples {
+    family: Family,
+    by_table: HashMap<String, Sample>,
+}
 
 #[derive(Default)]
 struct Sample {
@@ -32,30 +34,32 @@ struct Sample {
 }
 
 impl Samples {
+    pub fn new(family: Family) -> Self {
+        Self { family, by_table: HashMap::new() }
+    }
+
     pub fn purge(&mut self, rows: &Rows, is_short: bool) -> Result<(), Error> {
-        let (tables, one_in) = (&rows.tables, if is_short { DEAD_ONE_IN_IF_SHORT } else { DEAD_ONE_IN });
-        let mut former = std::mem::take(&mut self.0);
-        for family in Family::VALUES.into_iter().filter(|family| rows.seals.has_lifetimes(*family)) {
-            let (expiry, mut wanted) = (tables.expiry.lock().for_values(), HashSet::new());
-            for table in
-                tables.db.live_files()?.into_iter().filter(|it| it.column_family_name == family.name())
-            {
-                let take = || tables.budget.read(Work::Compaction, || Sample::of(tables, &table));
-                // What cannot be read is left for a merge to report.
-                let Some(sample) = former.remove(&table.name).or_else(take) else { continue };
-                let dead =
-                    sample.timed.iter().filter(|(key, time)| expiry.has_value_passed(key, *time)).count();
-                wanted.extend((dead > 0 && dead * one_in >= sample.rows).then(|| table.name.clone()));
-                self.0.insert(table.name, sample);
-            }
-            let is_wanted = |table: &LiveFile| wanted.contains(&table.name);
-            if tables.tiers.has(family) {
-                tables.rewrite_in_place(family, is_wanted)?;
-            } else {
-                super::compact(rows, family, is_wanted)?;
-            }
+        let (tables, family) = (&rows.tables, self.family);
+        let (mut former, mut wanted) = (std::mem::take(&mut self.by_table), HashSet::new());
+        if !rows.seals.has_lifetimes(family) {
+            return Ok(());
         }
-        Ok(())
+        let (expiry, one_in) =
+            (tables.expiry.lock().for_values(), if is_short { DEAD_ONE_IN_IF_SHORT } else { DEAD_ONE_IN });
+        for table in tables.db.live_files()?.into_iter().filter(|it| it.column_family_name == family.name()) {
+            let take = || tables.budget.read(Work::Compaction, || Sample::of(tables, &table));
+            // What cannot be read is left for a merge to report.
+            let Some(sample) = former.remove(&table.name).or_else(take) else { continue };
+            let dead = sample.timed.iter().filter(|(key, time)| expiry.has_value_passed(key, *time)).count();
+            wanted.extend((dead > 0 && dead * one_in >= sample.rows).then(|| table.name.clone()));
+            self.by_table.insert(table.name, sample);
+        }
+        let is_wanted = |table: &LiveFile| wanted.contains(&table.name);
+        if tables.tiers.has(family) {
+            tables.rewrite_in_place(family, is_wanted)
+        } else {
+            super::compact(rows, family, is_wanted)
+        }
     }
 }
 

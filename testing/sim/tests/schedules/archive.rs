@@ -2,6 +2,7 @@
 
 use tessera_protocol::report::Event;
 use tessera_sim::Trace;
+use tessera_sim::Versions;
 
 use super::*;
 
@@ -34,27 +35,30 @@ fn an_effect_is_replayed_though_its_vote_was_trimmed() {
 /// the record it would apply the write a second time.
 #[test]
 fn an_archived_record_outlasts_a_checkpoint() {
-    let mut plan = plan(&[&[1, 2, 3], &[1, 5, 6]]);
-    plan.limits.checkpoint_bytes = 256 << 10;
-    let mut cluster = Script::traced(plan, Trace::default());
-    cluster.run_for(ms(10));
-    cluster.commit(1, &["k0"]);
-    cluster.run_for(ms(10));
-    [2, 3].into_iter().for_each(|machine| cluster.crash(machine));
-    for beat in 0..1000 {
-        if checkpoints(&cluster, 1) > 0 {
-            break;
+    for versions in [Versions::Newest, Versions::Previous] {
+        let mut plan = plan(&[&[1, 2, 3], &[1, 5, 6]]);
+        plan.versions = versions;
+        plan.limits.checkpoint_bytes = 256 << 10;
+        let mut cluster = Script::traced(plan, Trace::default());
+        cluster.run_for(ms(10));
+        cluster.commit(1, &["k0"]);
+        cluster.run_for(ms(10));
+        [2, 3].into_iter().for_each(|machine| cluster.crash(machine));
+        for beat in 0..1000 {
+            if checkpoints(&cluster, 1) > 0 {
+                break;
+            }
+            cluster.commit(1, &[&format!("k1.{beat}")]);
+            cluster.run_for(ms(20));
         }
-        cluster.commit(1, &[&format!("k1.{beat}")]);
-        cluster.run_for(ms(20));
+        assert_eq!(checkpoints(&cluster, 1), 1);
+        cluster.run_for(ms(10));
+        cluster.crash(1);
+        [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
+        cluster.run_for(FORGETTING);
+        assert_eq!(cluster.read(1, "k0"), "1,");
+        cluster.finish();
     }
-    assert_eq!(checkpoints(&cluster, 1), 1);
-    cluster.run_for(ms(10));
-    cluster.crash(1);
-    [1, 2, 3].into_iter().for_each(|machine| cluster.start(machine));
-    cluster.run_for(FORGETTING);
-    assert_eq!(cluster.read(1, "k0"), "1,");
-    cluster.finish();
 }
 
 /// 1 votes for the id of T, and 2 above it. With 2 dead, 3 can certify T only if the summary of 1 tells

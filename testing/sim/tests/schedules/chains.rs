@@ -2,6 +2,7 @@
 
 use tessera_model::{Failure, Key, Operation};
 use tessera_protocol::report::Event;
+use tessera_sim::Versions;
 use tessera_sim::{Fault, Trace};
 
 use super::*;
@@ -67,33 +68,41 @@ fn exact_adds_stay_in_bundles_once_those_have_shortened_their_queue() {
 /// has no fence yet.
 #[test]
 fn a_resend_whose_id_expires_while_it_waits_for_its_bundle_does_not_run_again() {
-    let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6], &[4, 5, 6]]);
-    plan.faults.push((Fault::ShortRetention, 0));
-    (plan.settings.retention, plan.limits.checkpoint_bytes, plan.limits.busy_adds) = (ms(2000), 2 << 10, 1);
-    let mut cluster = Script::with(Plan { tallies: true, ..plan });
-    let add = |cluster: &mut Script, amount| {
-        cluster.write(4, vec![], ["k0", "k1", "k2"].map(|key| Operation::Add(Key::new(key), amount)).into())
-    };
-    let payments = [10, 20].map(|amount| add(&mut cluster, amount));
-    let parts = cluster.hold_messages(|_, message| gives_part(message));
-    cluster.run_for(ms(50));
-    cluster.lift(parts);
-    assert!(payments.iter().all(|&call| cluster.await_reply(call).is_ok()));
-
-    add(&mut cluster, 0);
-    cluster.run_for(ms(10));
-    let resends = payments.map(|call| cluster.submit(4, cluster.request(call)));
-    cluster.run_for(ms(10));
-    assert_eq!(resends.map(|call| cluster.reply(call)), [None; 2]);
-    cluster.freeze(4, ms(9000));
-    for number in 0..120 {
-        cluster.write(1, vec![], vec![Operation::Put(Key::new(format!("k0.{number}")), 1.into())]);
+    for versions in [Versions::Newest, Versions::Previous] {
+        let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6], &[4, 5, 6]]);
+        plan.versions = versions;
+        plan.faults.push((Fault::ShortRetention, 0));
+        (plan.settings.retention, plan.limits.checkpoint_bytes, plan.limits.busy_adds) =
+            (ms(2000), 2 << 10, 1);
+        let mut cluster = Script::with(Plan { tallies: true, ..plan });
+        let add = |cluster: &mut Script, amount| {
+            cluster.write(
+                4,
+                vec![],
+                ["k0", "k1", "k2"].map(|key| Operation::Add(Key::new(key), amount)).into(),
+            )
+        };
+        let payments = [10, 20].map(|amount| add(&mut cluster, amount));
+        let parts = cluster.hold_messages(|_, message| gives_part(message));
         cluster.run_for(ms(50));
-    }
-    move_range(&mut cluster, 1, 1, 7);
-    assert!(!cluster.stores_outcome(2, cluster.request(payments[0]).id().unwrap()));
+        cluster.lift(parts);
+        assert!(payments.iter().all(|&call| cluster.await_reply(call).is_ok()));
 
-    assert_eq!(resends.map(|call| cluster.await_reply(call)), [const { Err(Failure::IdExpired) }; 2]);
-    assert_eq!(cluster.read(2, "k0"), "30");
-    cluster.finish();
+        add(&mut cluster, 0);
+        cluster.run_for(ms(10));
+        let resends = payments.map(|call| cluster.submit(4, cluster.request(call)));
+        cluster.run_for(ms(10));
+        assert_eq!(resends.map(|call| cluster.reply(call)), [None; 2]);
+        cluster.freeze(4, ms(9000));
+        for number in 0..120 {
+            cluster.write(1, vec![], vec![Operation::Put(Key::new(format!("k0.{number}")), 1.into())]);
+            cluster.run_for(ms(50));
+        }
+        move_range(&mut cluster, 1, 1, 7);
+        assert!(!cluster.stores_outcome(2, cluster.request(payments[0]).id().unwrap()));
+
+        assert_eq!(resends.map(|call| cluster.await_reply(call)), [const { Err(Failure::IdExpired) }; 2]);
+        assert_eq!(cluster.read(2, "k0"), "30");
+        cluster.finish();
+    }
 }

@@ -2,6 +2,8 @@
 
 mod recounts;
 
+use tessera_sim::Versions;
+
 use tessera_model::{
     Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict,
 };
@@ -407,22 +409,25 @@ fn a_belated_vote_revives_no_id_that_a_lost_horizon_ruled_out() {
 /// The closing generation is idle, so its fences stay where they were, and machine 5 knows no other.
 #[test]
 fn an_outcome_is_kept_while_a_closing_generation_may_still_vote_for_its_id() {
-    let mut plan = forgetful_plan(&[&[1, 2, 3]]);
-    plan.timing.grace = RETENTION * 4;
-    let mut cluster = Script::with(plan);
-    let payment = pay(&mut cluster, 5, &["k0"]);
-    cluster.run_for(ms(1000));
-    let silence = cluster.isolate(&[5]);
-    cluster.begin_move(OPERATOR, 1, 3, 4);
-    keep_busy(&mut cluster, 1, "k0b", RETENTION * 3);
-    cluster.lift(silence);
-    let deaf = cluster.hold(|parcel| parcel.to.0 == 5);
-    cluster.submit(5, payment);
-    cluster.run_for(ms(10));
-    cluster.lift(deaf);
-    cluster.run_for(RETENTION * 8);
-    assert_eq!(cluster.read(2, "k0"), "1,");
-    cluster.finish();
+    for versions in [Versions::Newest, Versions::Previous] {
+        let mut plan = forgetful_plan(&[&[1, 2, 3]]);
+        plan.versions = versions;
+        plan.timing.grace = RETENTION * 4;
+        let mut cluster = Script::with(plan);
+        let payment = pay(&mut cluster, 5, &["k0"]);
+        cluster.run_for(ms(1000));
+        let silence = cluster.isolate(&[5]);
+        cluster.begin_move(OPERATOR, 1, 3, 4);
+        keep_busy(&mut cluster, 1, "k0b", RETENTION * 3);
+        cluster.lift(silence);
+        let deaf = cluster.hold(|parcel| parcel.to.0 == 5);
+        cluster.submit(5, payment);
+        cluster.run_for(ms(10));
+        cluster.lift(deaf);
+        cluster.run_for(RETENTION * 8);
+        assert_eq!(cluster.read(2, "k0"), "1,");
+        cluster.finish();
+    }
 }
 
 /// Its fences say nothing about the attempts that it has missed, and a survivor may yet need its rows.

@@ -2,6 +2,7 @@
 
 use tessera_map::Change;
 use tessera_model::Failure;
+use tessera_sim::Versions;
 use tessera_sim::{Fault, LanePlan, Trace};
 
 use super::*;
@@ -182,20 +183,26 @@ fn a_part_that_the_rulings_contradict_answers_no_rider() {
 /// `S-expired-rides`.
 #[test]
 fn an_expired_id_joins_no_star_of_a_generation_that_has_no_fence_yet() {
-    let mut plan = mergeable();
-    plan.faults.push((Fault::ShortRetention, 0));
-    (plan.settings.retention, plan.limits.checkpoint_bytes) = (ms(2000), 2 << 10);
-    let mut cluster = small_bank(plan);
-    let [_, paid] = pay_merchant(&mut cluster, [500, 20]);
-    for number in 0..120 {
-        cluster.write(4, vec![], vec![put(&format!("k2.{number}"), 1)]);
-        cluster.run_for(ms(50));
+    for versions in [Versions::Newest, Versions::Previous] {
+        let mut plan = mergeable();
+        plan.versions = versions;
+        plan.faults.push((Fault::ShortRetention, 0));
+        (plan.settings.retention, plan.limits.checkpoint_bytes) = (ms(2000), 2 << 10);
+        let mut cluster = small_bank(plan);
+        let [_, paid] = pay_merchant(&mut cluster, [500, 20]);
+        for number in 0..120 {
+            cluster.write(4, vec![], vec![put(&format!("k2.{number}"), 1)]);
+            cluster.run_for(ms(50));
+        }
+        move_range(&mut cluster, 3, 4, 7);
+        assert!(!cluster.stores_outcome(5, cluster.request(paid).id().unwrap()));
+        warm_up(&mut cluster);
+        let fresh = pay(&mut cluster, COORDINATOR, Operation::QuietAdd, ("k1", "k0", 10));
+        let resend = cluster.submit(COORDINATOR, cluster.request(paid));
+        assert_eq!(
+            (cluster.await_reply(resend), verdict(&mut cluster, fresh)),
+            (Err(Failure::IdExpired), DONE)
+        );
+        cluster.finish();
     }
-    move_range(&mut cluster, 3, 4, 7);
-    assert!(!cluster.stores_outcome(5, cluster.request(paid).id().unwrap()));
-    warm_up(&mut cluster);
-    let fresh = pay(&mut cluster, COORDINATOR, Operation::QuietAdd, ("k1", "k0", 10));
-    let resend = cluster.submit(COORDINATOR, cluster.request(paid));
-    assert_eq!((cluster.await_reply(resend), verdict(&mut cluster, fresh)), (Err(Failure::IdExpired), DONE));
-    cluster.finish();
 }

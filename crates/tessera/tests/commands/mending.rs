@@ -167,9 +167,14 @@ fn mend_a_bad_block_from_the_wrong_replica(is_kept_first: bool) {
     let replicas = listed(&dev, 1);
     assert_eq!((&replicas[0]["node"], &replicas[0]["unmended"]), (&json!("n2"), &json!([])));
     await_halt(&dev);
-    // It has restarted, and so may halt later than n1.
-    let keep =
-        || eventually("n2 is kept", || (dev.run("range resume 1 --keep n2").code == Some(0)).then_some(()));
+    // It has restarted, and so may halt later than n1. But a mend must leave no objection to it.
+    let keep = || {
+        eventually("n2 is kept", || {
+            let ended = dev.run("range resume 1 --keep n2");
+            assert!(is_kept_first || !ended.stderr.contains("add --force"), "{ended:?}");
+            (ended.code == Some(0)).then_some(())
+        })
+    };
     if is_kept_first {
         keep();
         // Until then n1 could be kept too.

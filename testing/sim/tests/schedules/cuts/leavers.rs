@@ -3,13 +3,18 @@
 use super::super::tallies::{add, opened};
 use super::*;
 
-/// `C1-generation-begins-at-zero`, `C1-generation-begins-at-the-floor`. Under version 9 the learner stops waiting for the logs, and the attempt ends just as it gets its vote.
+/// `C1-generation-begins-at-zero`, `C1-generation-begins-at-the-floor`. The attempt ends just as the learner gets its vote. Under version 9
+/// that has stopped waiting for the logs. From version 10 on it waits for such an attempt, unless that began after its own log.
 /// The archive is away until the two replicas that stay have lost their logs. In some stories the attempt is no exception yet.
 #[test]
 fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move() {
-    for (phase, is_exception) in (0..5).flat_map(|phase| [(phase, true), (phase, false)]) {
+    let stories = (0..5).flat_map(|phase| [(phase, true), (phase, false)]);
+    let orders = [(Versions::Newest, true), (Versions::Newest, false), (Versions::Previous, false)];
+    for ((phase, is_exception), (versions, moves_first)) in
+        stories.flat_map(|story| orders.map(|order| (story, order)))
+    {
         let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
-        plan.versions = Versions::Previous;
+        plan.versions = versions;
         // The last steps then fit between two fences.
         plan.timing.grace = ms(4);
         if !is_exception {
@@ -17,13 +22,23 @@ fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move()
         }
         let mut cluster = backed_up(plan);
         cluster.take_archive_away(OUTAGE);
+        let request = moves_first.then(|| begin_move_and_withhold_the_vote(&mut cluster));
+        let coordinator = if moves_first { 8 } else { 7 };
         let parts = cluster.hold_messages(is_a_part);
-        cluster.append(7, &["k0", "k1"]);
+        cluster.append(coordinator, &["k0", "k1"]);
         cluster.run_for(FORGETTING);
-        cluster.commit(7, &["k0x"]);
+        cluster.commit(coordinator, &["k0x"]);
         cluster.run_for(FORGETTING + ms(50 * phase));
-        cluster.begin_move(OPERATOR, 1, 1, 7);
-        cluster.run_until(|cluster| cluster.map().moving().any(|range| !range.closing.is_empty()));
+        match request {
+            Some(request) => cluster.lift(request),
+            None => cluster.begin_move(OPERATOR, 1, 1, 7),
+        }
+        if versions == Versions::Newest && !moves_first {
+            cluster.run_for(FORGETTING * 4);
+            assert!(!has_joint_generation(&cluster));
+        } else {
+            cluster.run_until(has_joint_generation);
+        }
         cluster.lift(parts);
         cluster.run_until(|cluster| cluster.map().moving().next().is_none());
         for machine in [2, 3] {
@@ -75,17 +90,30 @@ fn proofs_that_outlast_a_learner_s_patience_leave_no_gap() {
     finish_without_a_gap(cluster);
 }
 
-/// `C4-newcomer-leaps-ahead`, `C4-newcomer-outwaits-the-leaver`. The leaver's proof can begin only when the attempt ends, and
-/// the move then needs no more than a moment. The archive is away until the two replicas that stay have lost their logs.
+/// `C4-newcomer-leaps-ahead`.
 #[test]
 fn a_proof_that_waits_for_a_stuck_attempt_leaves_no_gap() {
+    prove_after_a_stuck_attempt(&[1, 2, 3, 7]);
+}
+
+/// `C4-newcomer-outwaits-the-leaver`.
+#[test]
+fn a_proof_that_waits_for_a_stuck_attempt_on_the_leaver_alone_leaves_no_gap() {
+    prove_after_a_stuck_attempt(&[1]);
+}
+
+/// The proofs of these machines can begin only when the attempt ends, and the move then needs no more than a moment.
+/// The archive is away until the two replicas that stay have lost their logs.
+fn prove_after_a_stuck_attempt(provers: &'static [u32]) {
     let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
     plan.timing.learner = ms(1000);
     let mut cluster = opened(plan);
     cluster.start_backup(OPERATOR, TICK);
     cluster.run_for(TICK * 2);
     cluster.take_archive_away(OUTAGE);
-    cluster.discard_messages(|_, message| matches!(message, Message::Range(_, ToRange::Sums(_))));
+    cluster.discard_messages(move |parcel, message| {
+        provers.contains(&parcel.to.0) && matches!(message, Message::Range(_, ToRange::Sums(_)))
+    });
     let parts = cluster.hold_messages(is_a_part);
     add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
     cluster.run_for(ms(50));

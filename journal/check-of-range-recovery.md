@@ -7,7 +7,7 @@ processes, and checked the books against the clients' own record. Recovery itsel
 
 Each run had seven to ten nodes on loopback, a folder as its archive, and no TLS. Up to five runs shared three cores.
 64 Python clients sent transfers of two or three legs among 80 accounts, eight of them hot. Half used quiet adds, and
-each leg put a ledger row, a fifth of them with a lifetime. That was only 40 to 650 transfers a second, to which four
+each leg put a ledger row, a fifth of them with a lifetime. That was only about 40 to 500 transfers a second, to which five
 runs added `tessera bench transfer`. Nodes were killed under this load, and it went on slowly during the recovery.
 
 26 runs went through all these checks. Five more ended early through mistakes of the script.

@@ -44,6 +44,9 @@ writes under its version, or has writes and no outcome. That needs no map, and i
   all founders waited for each other for ever. They now begin as after a power cut, and need only each other's answers.
 - **The report called a whole transaction dropped.** A survivor that lagged still held it, while the other range had forgotten it
   and the dead had shipped it. The draft now looks for traces from the oldest such attempt on, and the audit checks that list.
+  It also looks up each id's outcome, since the attempt may be a resend, and leaves out what may be the resend of a torn one.
+- **"What the plan lacks has no vote."** A decision is not journaled, so an attempt that was heard to be invalid came back with a
+  restart, and waited for the lost range for ever. One seed in 700 showed it. Its own range now ends it as if the lost one were gone.
 - **A survivor that has taken a copy ships what follows it,** which leaves a gap among the lost keys' slices if the archive
   was away. Its later rows include writes that nobody can list, so the command refuses.
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tessera_model::{Cell, Key, Row, Span, Timestamp};
+use tessera_model::{Cell, Key, RequestId, Row, Span, Timestamp, Uuid};
 
 use crate::read::feed::Stretch;
 use crate::region::span_of;
@@ -39,6 +39,17 @@ impl Archive {
         self.cut_of(&cells, at)?
             .map(|row| row.map(|(cell, row): (Cell, _)| (cell.key().clone(), row)))
             .collect()
+    }
+
+    /// Those of the ids that have an outcome in the cut.
+    pub fn recorded(&self, ids: &BTreeSet<RequestId>, at: Timestamp) -> Result<Vec<RequestId>> {
+        let only = |id: &RequestId| {
+            let next = u128::from_be_bytes(id.uuid.0).checked_add(1)?.to_be_bytes();
+            Some(Cell::Outcome(id.clone())..Cell::Outcome(RequestId { uuid: Uuid(next), ..id.clone() }))
+        };
+        let rows = self.cut_of(&Vec::from_iter(ids.iter().filter_map(only)), at)?;
+        let found = rows.map(|row| row.map(|(cell, _)| cell)).collect::<Result<BTreeSet<_>>>()?;
+        Ok(ids.iter().filter(|&id| found.contains(&Cell::Outcome(id.clone()))).cloned().collect())
     }
 
     /// Whatever the slices have of these times, in the order of versions. A transaction lacks its writes to keys that have none.

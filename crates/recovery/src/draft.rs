@@ -24,6 +24,9 @@ pub trait Archived {
     /// Those of these keys that have a row in the cut at this time.
     fn rows(&self, keys: &BTreeSet<Key>, at: Timestamp) -> Result<Vec<(Key, Row)>, Self::Error>;
 
+    /// Those of these ids that have an outcome there.
+    fn recorded(&self, ids: &BTreeSet<RequestId>, at: Timestamp) -> Result<Vec<RequestId>, Self::Error>;
+
     /// Whatever the slices have of the transactions of these times, in the order of their versions.
     fn each_transaction(
         &self,
@@ -140,8 +143,21 @@ pub fn draft<A: Archived>(
     drafter.take_logged_before(None);
     let Drafter { mut draft, dropped, mut ids, .. } = drafter;
     // Each resend has had an attempt of its own.
+    if !ids.is_empty() {
+        archive.recorded(&ids, times.start)?.iter().for_each(|id| _ = ids.remove(id));
+    }
     draft.dropped.extend(dropped.into_values().filter(|it| it.id.as_ref().is_none_or(|id| ids.remove(id))));
+    draft.dropped.retain(|dropped| !draft.torn.iter().any(|torn| may_be_resend(dropped, torn, lost)));
     find_former_values(archive, times.start, &mut draft).map(|()| draft)
+}
+
+/// A transaction that has lost its id is known only by its writes. To call its resend dropped would invite a second payment.
+fn may_be_resend(dropped: &Dropped, torn: &Torn, lost: &[Region]) -> bool {
+    let is_lost = |key: &Key| lost.iter().any(|region| region.span.contains(key));
+    let stands = |key: &Key| torn.standing.iter().any(|write| write.key == *key);
+    torn.id.is_none()
+        && dropped.id.as_ref().is_none_or(|id| is_lost(&id.home))
+        && dropped.operations.values().all(|(key, _)| is_lost(key) || stands(key))
 }
 
 struct Drafter<'a> {

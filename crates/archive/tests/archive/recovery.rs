@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_archive::*;
-use tessera_model::{NodeId, Timestamp};
+use tessera_model::{Cell, Key, NodeId, RequestId, Timestamp, Uuid};
 
 use crate::gaps::{follower, given};
 use crate::support::*;
@@ -97,4 +97,15 @@ fn a_base_that_has_rows_which_the_recovered_slice_lacks_is_not_restored() {
     archive.fence(&DEAD, Timestamp(20)).unwrap();
     archive.put_recovered(node(0), &[upper(20..150)], &[]).unwrap();
     assert_eq!((cut(&archive, 150).unwrap(), problems(&archive)), (vec![row(&put(15, "z", "1"))], vec![]));
+}
+
+#[test]
+fn an_id_is_recorded_once_the_cut_has_its_outcome() {
+    let (_folder, archive) = fresh();
+    let ids = [1, 2, 3].map(|number| RequestId { home: Key::new("a"), uuid: Uuid([number; 16]) });
+    let outcome = |at, id: &RequestId| Write { cell: Cell::Outcome(id.clone()), ..put(at, "a", "outcome") };
+    base(10).write(&archive, &[outcome(5, &ids[0])]);
+    ship(&archive, 1, all(10..20), &[outcome(15, &ids[2])]);
+    let recorded = |at| archive.recorded(&ids.clone().into(), Timestamp(at)).unwrap();
+    assert_eq!([12, 20].map(recorded), [vec![ids[0].clone()], vec![ids[0].clone(), ids[2].clone()]]);
 }

@@ -14,6 +14,16 @@ pub fn is_stricken(map: &Map, route: &Route) -> bool {
     map.loss().is_some_and(|loss| route.iter().any(|&generation| loss.has(generation)))
 }
 
+/// D3: no holder had the share pending. So if it has committed, each living voter has applied it, and R13 can end it.
+/// One that had heard it to be invalid has it pending again after a restart.
+pub(crate) fn is_left_out(map: &Map, share: &Share) -> bool {
+    map.loss().is_some_and(|loss| {
+        is_stricken(map, &share.route)
+            && !share.route.iter().any(|&generation| loss.is_unsettled(generation))
+            && loss.settlement(share.id.generation, share.id.attempt).is_none()
+    })
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// The next stricken shares that it has not applied.

@@ -22,7 +22,7 @@ impl Member {
         let now = context.now();
         let repeat_at = now + context.timing.wide_round(share.route.len());
         if let Some(recovery) = self.recoveries.get_mut(&attempt) {
-            if recovery.proposer.can_go_on(promised) && !recovery.proposer.asks_too_much(context) {
+            if recovery.proposer.can_go_on(promised) && !recovery.proposer.asks_too_much(context, share) {
                 recovery.asked_at = now;
                 recovery.proposer.include(context, share);
                 if now >= recovery.repeat_at {

@@ -20,6 +20,7 @@ use crate::context::report::Event;
 use crate::context::trace;
 use crate::context::{Context, Task, Urgency};
 use crate::format::attempt::{Ballot, Decision, Share, ShareId};
+use crate::format::loss::is_left_out;
 use crate::format::message::{Message, ToProposer, ToShare};
 
 pub(crate) struct Proposer {
@@ -88,10 +89,13 @@ impl Proposer {
 
     pub fn recover(context: &mut Context, share: &Share, ballot: Ballot) -> Self {
         context.count(Event::RecoveryStarted);
-        let open =
-            share.route.iter().filter_map(|&id| Some(VoteCount::new(id, *context.map.electorate(id)?)));
+        // The plan may commit the attempt in another range, whose replicas have yet to hear of that.
+        let is_left_out = is_left_out(&context.map, share);
+        let asked = share.route.iter().filter(|&&id| !is_left_out || id == share.id.generation);
+        let open = asked.filter_map(|&id| Some(VoteCount::new(id, *context.map.electorate(id)?)));
         let mut proposer = Self::new(share.id.attempt, ballot, Phase::Preparing, open);
-        (proposer.is_star, proposer.is_up_to_hub) = (share.route.is_star(), share.route.is_star());
+        proposer.is_star = share.route.is_star() && !is_left_out;
+        proposer.is_up_to_hub = proposer.is_star;
         let is_retired = if proposer.is_star {
             context.map.electorate(share.route[0]).is_none()
         } else {
@@ -162,12 +166,14 @@ impl Proposer {
         self.phase != Phase::Ended && promised <= self.ballot
     }
 
-    /// Whether it counts towards a larger quorum than the map now asks for (R19).
-    pub fn asks_too_much(&self, context: &Context) -> bool {
+    /// Whether it counts towards a larger quorum than the map now asks for (R19), or on a range that is lost (D3).
+    pub fn asks_too_much(&self, context: &Context, share: &Share) -> bool {
         let is_spared = |tally: &VoteCount| {
             context.map.electorate(tally.generation).is_some_and(Electorate::spares_a_set)
         };
         self.tallies.iter().any(|tally| is_spared(tally) && !tally.electorate.spares_a_set())
+            || is_left_out(&context.map, share)
+                && self.tallies.iter().any(|it| it.generation != share.id.generation)
     }
 
     pub fn highest_ballot(&self) -> Ballot {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessera_archive::Archive;
 use tessera_map::{Loss, Map};
-use tessera_model::{Epoch, Key, Row, Span, Timestamp};
+use tessera_model::{Epoch, Key, RequestId, Row, Span, Timestamp};
 use tessera_protocol::backup::{Region, Regions};
 use tessera_protocol::loss::{LogQuestion, Question};
 use tessera_recovery::{Archived, Draft, Evidence, Logs, Transaction, draft};
@@ -135,6 +135,10 @@ impl Archived for Reader<'_> {
 
     fn rows(&self, keys: &BTreeSet<Key>, at: Timestamp) -> tessera_archive::Result<Vec<(Key, Row)>> {
         self.0.rows_of(keys, at)
+    }
+
+    fn recorded(&self, ids: &BTreeSet<RequestId>, at: Timestamp) -> tessera_archive::Result<Vec<RequestId>> {
+        self.0.recorded(ids, at)
     }
 
     fn each_transaction(

@@ -180,9 +180,14 @@ fn a_commit_that_is_heard_only_after_the_replicas_have_spoken_is_dropped_everywh
         if is_after_the_plan {
             cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(step, _)| step == "drafting"));
             cluster.run_for(TICK / 4);
+        } else {
+            cluster.let_recovery_reach(Some("settling"));
         }
         cluster.lift(delay);
+        cluster.run_for(TICK);
         assert_eq!(counts(cluster.recover()), [0, 0, 1]);
+        let healthy = cluster.report(6).ranges.iter().find(|it| it.range.0 == 2).map(|it| it.applied);
+        assert_eq!(healthy, Some(1), "it is invalid, and so is not even applied without writes");
         assert_eq!(lists(&mut cluster), ["1,", "1,"]);
         assert!(matches!(resend(&mut cluster, call), Ok(Answer::Ran { .. } | Answer::Recorded(_))));
         assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
@@ -204,7 +209,9 @@ fn a_ruling_that_is_heard_only_after_the_replicas_have_spoken_is_not_applied() {
     cluster.lift(isolation);
     cluster.let_recovery_reach(None);
     cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(_, what)| what.contains("the plan")));
+    cluster.let_recovery_reach(Some("settling"));
     [delay, deafness].into_iter().for_each(|rule| cluster.lift(rule));
+    cluster.run_for(TICK);
     assert_eq!(counts(cluster.recover()), [0, 0, 1]);
     assert_eq!(lists(&mut cluster), ["1,", "1,"]);
     cluster.finish_recovered();
@@ -300,5 +307,71 @@ fn lost_nodes_that_return_together_change_nothing_and_give_up_their_disks() {
         [1, 2].iter().all(|&m| it.is_running(m) && it.node(m).id().is_some_and(|id| id.0 > 7))
     });
     assert_eq!(lists(&mut cluster), ["1,3,", "1,3,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn nothing_stricken_is_applied_before_the_plan() {
+    let mut cluster = cluster(plan());
+    let deafness = lose_results_for(&mut cluster, &[4, 5]);
+    cluster.append(1, &["k0", "k1"]);
+    cluster.run_until(|it| {
+        [it.stored_value(3, "k0"), it.stored_value(6, "k1")].iter().all(|it| it.as_deref() == Some("1,2,"))
+    });
+    cluster.lose(&[1, 2]);
+    cluster.let_recovery_reach(Some("settling"));
+    cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(step, _)| step == "settling"));
+    cluster.run_for(TICK);
+    cluster.lift(deafness);
+    cluster.run_for(LONG);
+    assert_eq!(cluster.stored_value(4, "k1").unwrap(), "1,");
+    assert_eq!(counts(cluster.recover()), [0, 0, 0]);
+    assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
+    cluster.finish_recovered();
+}
+
+/// Only the lost range has accepted that it is invalid, and no floor has passed it.
+#[test]
+fn an_invalid_attempt_that_comes_back_with_a_restart_is_ended_without_a_plan() {
+    let mut cluster = cluster(plan());
+    let censorship = cluster.discard_messages(|parcel, message| match message {
+        Message::Share(_, ToShare::PreAccept(_)) => [2, 3].contains(&parcel.to.0),
+        Message::Share(_, ToShare::Prepare(_)) => parcel.from.0 != 1,
+        Message::Proposer(..) => HEALTHY.contains(&parcel.from.0),
+        Message::Share(_, ToShare::Accept(..)) => HEALTHY.contains(&parcel.to.0),
+        _ => false,
+    });
+    let standstill = cluster
+        .discard_messages(|_, message| matches!(message, Message::Range(generation, _) if generation.0 == 2));
+    cluster.append(7, &["k0", "k1"]);
+    cluster.run_until(|it| it.count(Event::InvalidByBallot) > 0);
+    cluster.kill(7);
+    cluster.run_for(TICK / 4);
+    cluster.lose(&[1, 2]);
+    cluster.start(7);
+    cluster.lift(censorship);
+    cluster.let_recovery_reach(None);
+    cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(_, what)| what.contains("the plan")));
+    HEALTHY.iter().for_each(|&machine| cluster.kill(machine));
+    cluster.lift(standstill);
+    HEALTHY.iter().for_each(|&machine| cluster.start(machine));
+    assert_eq!(counts(cluster.recover())[..2], [0, 0]);
+    assert_eq!(lists(&mut cluster), ["1,", "1,"]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn a_resend_is_not_listed_as_dropped_if_its_id_has_run() {
+    let mut cluster = cluster(plan());
+    let delay =
+        cluster.discard_messages(|_, message| matches!(message, Message::Share(_, ToShare::Decide(_))));
+    let decided = cluster.count(Event::FastPath);
+    cluster.submit(7, cluster.request(0));
+    cluster.run_until(|it| it.count(Event::FastPath) > decided);
+    cluster.lose(&[1, 2]);
+    cluster.let_recovery_reach(Some("settling"));
+    cluster.run_for(LONG);
+    cluster.lift(delay);
+    assert_eq!(counts(cluster.recover()), [0, 0, 0]);
     cluster.finish_recovered();
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tessera_map::{Change, Loss, Map, Nodes, Restored, Stage, Standing};
-use tessera_model::{Cell, CopyId, Key, NodeId, Opaque, RangeId, Row, Span, Timestamp};
+use tessera_model::{Cell, CopyId, Key, NodeId, Opaque, RangeId, RequestId, Row, Span, Timestamp};
 use tessera_protocol::backup::{FirstCopy, Region, Regions};
 use tessera_protocol::disk::{BulkWork, Completion};
 use tessera_protocol::loss::{LogQuestion, Question};
@@ -87,6 +87,14 @@ impl World {
         map: &Map,
         loads: &mut Vec<(MachineId, Span)>,
     ) -> Result<(), Obstacle> {
+        // The command names any other disk that does not answer.
+        let is_gone = |node: &NodeId| self.machines.iter().all(|machine| machine.node != Some(*node));
+        let is_lost =
+            |node: &NodeId| map.member(*node).is_some_and(|member| member.standing == Standing::Lost);
+        let more = Vec::from_iter(
+            Self::speakers(map).filter(is_gone).filter(is_lost).filter(|node| !it.dead.contains(node)),
+        );
+        it.dead.extend(more.into_iter().filter(|_| it.proposal.is_none()));
         let loss = map.loss();
         let step = match loss {
             None if !it.drafts.is_empty() => "reading",
@@ -291,6 +299,11 @@ impl Archived for World {
         let is_wanted = |cell: &Cell| matches!(cell, Cell::Value(key) if keys.contains(key));
         let rows = self.archived_rows(at).into_iter().filter(|(cell, _)| is_wanted(cell));
         Ok(rows.map(|(cell, row)| (cell.key().clone(), row)).collect())
+    }
+
+    fn recorded(&self, ids: &BTreeSet<RequestId>, at: Timestamp) -> Result<Vec<RequestId>, Self::Error> {
+        let rows = self.archived_rows(at);
+        Ok(ids.iter().filter(|&id| rows.contains_key(&Cell::Outcome(id.clone()))).cloned().collect())
     }
 
     fn each_transaction(

@@ -47,6 +47,8 @@ writes under its version, or has writes and no outcome. That needs no map, and i
   It also looks up each id's outcome, since the attempt may be a resend, and leaves out what may be the resend of a torn one.
 - **"What the plan lacks has no vote."** A decision is not journaled, so an attempt that was heard to be invalid came back with a
   restart, and waited for the lost range for ever. One seed in 700 showed it. Its own range now ends it as if the lost one were gone.
+- **A new range may begin to split before it has rows,** if all its founders have restarted since their loads. They then refused the
+  second load for ever. They now take it for as long as the first generation is open.
 - **A survivor that has taken a copy ships what follows it,** which leaves a gap among the lost keys' slices if the archive
   was away. Its later rows include writes that nobody can list, so the command refuses.
 

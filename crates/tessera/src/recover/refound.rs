@@ -172,7 +172,7 @@ async fn read_back(cluster: &mut Cluster, archive: &Archive, recovery: &Recovery
                 reports.values().flat_map(|it| &it.ranges).filter(|it| it.range == range.id.0).peekable();
             let is_empty = replicas.peek().is_some()
                 && replicas.all(|it| it.condition() == pb::Condition::Unfilled)
-                && range.current[0].id == *first;
+                && range.generation(*first).is_some();
             if is_empty && !std::mem::replace(&mut has_reloaded, true) {
                 let present = reports.keys().copied().collect();
                 load(cluster, archive, recovery.at, vec![(span.clone(), present)]).await?;

@@ -60,17 +60,15 @@ impl Replicas {
 }
 
 impl Replica {
-    /// The range is in its first generation, and the replica has never had rows of it.
+    /// The range still has its first generation, though it may have begun to split, and the replica has never had rows of it.
     fn awaits(&self, context: &Context, copy: &FirstCopy) -> bool {
-        let is_first = |it: &Recovery| {
+        let range = &self.group.range;
+        let has_first = |it: &Recovery| {
             it.at == copy.cut.at
-                && self
-                    .group
-                    .range
-                    .generations()
-                    .all(|open| it.ranges.contains(&(copy.span.clone(), open.id)))
+                && range.generations().any(|open| it.ranges.contains(&(copy.span.clone(), open.id)))
         };
-        context.map.recoveries().iter().any(is_first)
+        range.span == copy.span
+            && context.map.recoveries().iter().any(has_first)
             && !self.catch_up.is_filled_but_for_holes()
             && Floors::default().includes(self.floors.reached())
             && self.records.stances().all(|(_, stance)| !stance.applied)

@@ -52,6 +52,16 @@ writes under its version, or has writes and no outcome. That needs no map, and i
 - **A survivor that has taken a copy ships what follows it,** which leaves a gap among the lost keys' slices if the archive
   was away. Its later rows include writes that nobody can list, so the command refuses.
 
+## Measured
+
+Single runs of `tessera dev --tls` on three shared cores, with a folder as the archive, and transfers going on throughout:
+
+| cluster | lost | report | accept | torn | books |
+|---|---|---|---|---|---|
+| 6 nodes, 300,000 accounts, 2,000/s | 2 nodes, 2 ranges | 2.1 s | 5.7 s | 0 | the audit passes |
+| 8 nodes, 100,000 accounts, 1,500/s, a move a second | 2 nodes, and a third after the report | 3.6 s | 6.6 s | 0 | the audit passes |
+| the same with 1,000,000 accounts | 3 nodes, and with them all replicas of 3 of the 5 ranges | 4.1 s | not timed | 946 | off by 37, as listed |
+
 ## Left out
 
 The system range, and a standby cluster. The plan must fit one row of the map, and the draft is held in memory.

@@ -362,13 +362,15 @@ pub(crate) fn ruling<'a, T: PartialEq + AsRef<Part> + 'a>(
         };
         // Each of two ranges has believed the part for which the other's word is in doubt.
         let is_shared = |ruling: &Ruling| others().flat_map(Agreement::rulings).any(|other| other == *ruling);
+        let own_here = own.filter(|(ours, ..)| ours.id.generation == one.generation);
+        // A replica that has abstained may since have found a part, and then contradicts like any other.
+        let fits_own_part =
+            |ruling: &Ruling| own_here.and_then(|(.., part)| rule_with(part)).is_none_or(|it| it == *ruling);
         (one.upheld_ruling())
             .or_else(|| one.rulings().find(is_shared))
             .or_else(|| one.seconded_ruling(&context.map, rule_with))
-            .or_else(|| one.lone_ruling(context, rule_with))
-            .or_else(|| {
-                one.borne_out_ruling(context, own.filter(|(ours, ..)| ours.id.generation == one.generation)?)
-            })
+            .or_else(|| one.lone_ruling(context, rule_with).filter(fits_own_part))
+            .or_else(|| one.borne_out_ruling(context, own_here?))
     })
 }
 

@@ -49,6 +49,8 @@ writes under its version, or has writes and no outcome. That needs no map, and i
   restart, and waited for the lost range for ever. One seed in 700 showed it. Its own range now ends it as if the lost one were gone.
 - **A new range may begin to split before it has rows,** if all its founders have restarted since their loads. They then refused the
   second load for ever. They now take it for as long as the first generation is open.
+- **Only the map knew that outcomes were lost,** so a restored cluster paid those ids again. Now the archive's note and every later base
+  raise the cut's horizon to T.
 - **A survivor that has taken a copy ships what follows it,** which leaves a gap among the lost keys' slices if the archive
   was away. Its later rows include writes that nobody can list, so the command refuses.
 

@@ -26,6 +26,8 @@ struct Fence {
     is_final: bool,
     /// The recovered slices. A part that reaches into one may have writes that it lacks.
     recovered: Vec<Region>,
+    /// Some transaction of their times stands without its outcome.
+    has_lost_outcomes: bool,
 }
 
 /// Those that have been read, by their hashes.
@@ -39,6 +41,16 @@ impl Fences {
         let Some(name::Parsed { to, writer: Some(writer), .. }) = name::parse(object) else { return false };
         self.0.iter().any(|fence| fence.writers.contains(&writer) && to > fence.after)
             && !self.0.iter().any(|fence| fence.names.contains(object))
+    }
+
+    /// The cut at this time may have transactions of older ids without their outcomes.
+    pub fn horizon(&self, at: Timestamp) -> Timestamp {
+        let lossy = self.0.iter().filter(|fence| fence.has_lost_outcomes).flat_map(|fence| &fence.recovered);
+        lossy
+            .filter(|region| region.times.start < at)
+            .map(|region| region.times.end)
+            .max()
+            .unwrap_or_default()
     }
 
     pub fn void(&self, part: &Part) -> bool {
@@ -74,13 +86,13 @@ impl Archive {
             earlier.retain(|fence| fence.is_final);
             let earlier = Fences(earlier);
             names.retain(|name| !earlier.shut_out(name));
-            self.put_fence(&Fence { writers: writers.to_vec(), after, names, is_final, recovered: vec![] })?;
+            self.put_fence(&Fence { writers: writers.to_vec(), after, names, is_final, ..Fence::default() })?;
         }
         Ok(())
     }
 
-    pub(crate) fn void_parts_in(&self, recovered: Vec<Region>) -> Result<()> {
-        self.put_fence(&Fence { recovered, ..Fence::default() })
+    pub(crate) fn note_recovered(&self, recovered: Vec<Region>, has_lost_outcomes: bool) -> Result<()> {
+        self.put_fence(&Fence { recovered, has_lost_outcomes, ..Fence::default() })
     }
 
     fn put_fence(&self, fence: &Fence) -> Result<()> {

@@ -70,8 +70,14 @@ impl Archive {
 
     /// Stores these writes as all that the regions have. They must be in the order of versions and then of cells.
     /// It can be stopped and called again with the same.
-    pub fn put_recovered(&self, origin: Origin, regions: &[Region], writes: &[Write]) -> Result<()> {
-        self.void_parts_in(regions.to_vec())?;
+    pub fn put_recovered(
+        &self,
+        origin: Origin,
+        regions: &[Region],
+        writes: &[Write],
+        has_lost_outcomes: bool,
+    ) -> Result<()> {
+        self.note_recovered(regions.to_vec(), has_lost_outcomes)?;
         let mut start = regions.iter().map(|region| region.times.start).min().unwrap_or(Timestamp::MAX);
         while regions.iter().any(|region| start < region.times.end) {
             let (period, mut object) = (self.period_of(start), self.slice_writer(origin));

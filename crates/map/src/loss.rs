@@ -137,6 +137,12 @@ impl Map {
         })
     }
 
+    /// Older ids may have run although the rows have no outcome for them. A cluster that is made of those rows must refuse them.
+    pub fn has_all_outcomes_since(&self) -> Timestamp {
+        let lossy = self.recoveries().iter().filter(|recovery| recovery.has_lost_outcomes);
+        lossy.map(|recovery| recovery.at).fold(self.expired_before(), Ord::max)
+    }
+
     /// Where each lost range is to be founded anew: in as many regions and zones as the fit members have, and then on the
     /// emptiest. `None` if fewer than three are fit.
     pub fn founders(&self, is_fit: impl Fn(NodeId) -> bool) -> Option<Vec<(RangeId, Nodes)>> {

@@ -40,7 +40,9 @@ impl Archive {
 
     pub(crate) fn cut_of(&self, cells: &[Range<Cell>], at: Timestamp) -> Result<Cut> {
         let bases = self.bases(cells, at)?;
-        Ok(Cut::new(self, self.overlay(&bases)?, bases))
+        let mut cut = Cut::new(self, self.overlay(&bases)?, bases);
+        cut.horizon = cut.horizon.max(self.fences()?.horizon(at));
+        Ok(cut)
     }
 
     pub(crate) fn bases(&self, wanted: &[Range<Cell>], at: Timestamp) -> Result<Vec<Basis>> {

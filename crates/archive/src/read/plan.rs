@@ -96,11 +96,12 @@ impl Archive {
             }
             Ok(())
         })?;
+        let least = self.fences()?.horizon(at);
         let store = |plan: &Plan| {
             Ok(Planned {
                 note: self.put_note(NoteKind::Plan, at.0, &format::encode(plan))?,
                 fingerprint: xxh3_64(&format::encode(&plan.bases)),
-                horizon: plan.bases.iter().map(|basis| basis.part.horizon).max().unwrap_or_default(),
+                horizon: plan.bases.iter().map(|basis| basis.part.horizon).fold(least, Ord::max),
             })
         };
         thread::scope(|scope| {
@@ -116,7 +117,7 @@ impl Archive {
     /// The latest horizon that a [`plan`](Self::plan) of all keys would give. It stores nothing.
     pub fn horizon(&self, at: Timestamp) -> Result<Timestamp> {
         let bases = self.bases_of_spans(&[Span::data()], at)?;
-        Ok(bases.iter().map(|basis| basis.part.horizon).max().unwrap_or_default())
+        Ok(bases.iter().map(|basis| basis.part.horizon).fold(self.fences()?.horizon(at), Ord::max))
     }
 
     /// The cut that one note of a [`plan`](Self::plan) describes.

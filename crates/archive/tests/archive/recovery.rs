@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_archive::*;
-use tessera_model::{Cell, Key, NodeId, RequestId, Timestamp, Uuid};
+use tessera_model::{Cell, Key, NodeId, RequestId, Span, Timestamp, Uuid};
 
 use crate::gaps::{follower, given};
 use crate::support::*;
@@ -42,7 +42,7 @@ fn an_upload_that_lands_after_the_fence_never_counts_and_is_pruned() {
     assert_eq!((given(&mut early).unwrap(), end_of_the_lost_keys(&archive)), (vec![], 20));
 
     let recovered = [put(30, "z", "2"), put(120, "y", "3")];
-    (0..2).for_each(|_| archive.put_recovered(node(0), &[upper(20..150)], &recovered).unwrap());
+    (0..2).for_each(|_| archive.put_recovered(node(0), &[upper(20..150)], &recovered, false).unwrap());
     ship(&archive, 1, upper(40..60), &[put(45, "z", "later")]);
     assert_eq!(given(&mut early).unwrap(), [30, 120]);
     assert_eq!(given(&mut follower(&archive, 10, 0)).unwrap(), [15, 30, 120]);
@@ -95,7 +95,7 @@ fn a_base_that_has_rows_which_the_recovered_slice_lacks_is_not_restored() {
     before_the_loss(&archive);
     Base { writer: 1, ..base(30) }.write(&archive, &[put(25, "z", "lost")]);
     archive.fence(&DEAD, Timestamp(20)).unwrap();
-    archive.put_recovered(node(0), &[upper(20..150)], &[]).unwrap();
+    archive.put_recovered(node(0), &[upper(20..150)], &[], false).unwrap();
     assert_eq!((cut(&archive, 150).unwrap(), problems(&archive)), (vec![row(&put(15, "z", "1"))], vec![]));
 }
 
@@ -108,4 +108,19 @@ fn an_id_is_recorded_once_the_cut_has_its_outcome() {
     ship(&archive, 1, all(10..20), &[outcome(15, &ids[2])]);
     let recorded = |at| archive.recorded(&ids.clone().into(), Timestamp(at)).unwrap();
     assert_eq!([12, 20].map(recorded), [vec![ids[0].clone()], vec![ids[0].clone(), ids[2].clone()]]);
+}
+
+#[test]
+fn a_cut_that_may_have_a_transaction_without_its_outcome_has_the_recovery_as_its_horizon() {
+    for has_lost_outcomes in [false, true] {
+        let (_folder, archive) = fresh();
+        before_the_loss(&archive);
+        archive.put_recovered(node(0), &[upper(20..150)], &[], has_lost_outcomes).unwrap();
+        for at in [20, 21, 150].map(Timestamp) {
+            let (planned, cut) =
+                (archive.plan(&[Span::data()], at).unwrap(), archive.cut(&Span::data(), at).unwrap());
+            let horizon = Timestamp(if has_lost_outcomes && at.0 > 20 { 150 } else { 0 });
+            assert_eq!([planned[0].horizon, cut.horizon(), archive.horizon(at).unwrap()], [horizon; 3]);
+        }
+    }
 }

@@ -106,7 +106,7 @@ pub fn read(
                 made.context("revocations may be missing, which only --force accepts")?;
                 // No node can have dropped an outcome by a later map than this one.
                 if listed {
-                    import.has_outcomes_since(source.map.expired_before());
+                    import.has_outcomes_since(source.map.has_all_outcomes_since());
                 }
             }
         }

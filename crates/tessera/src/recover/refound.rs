@@ -81,7 +81,9 @@ async fn publish(cluster: &mut Cluster, archive: &Archive, hash: u128, proposal:
         value: row.map(|row| row.value),
     });
     let (regions, writes) = (Vec::from_iter(regions), Vec::from_iter(writes));
-    on_archive(archive, move |archive| archive.put_recovered(origin, &regions, &writes)).await
+    let has_lost_outcomes = proposal.draft.has_lost_outcomes();
+    on_archive(archive, move |archive| archive.put_recovered(origin, &regions, &writes, has_lost_outcomes))
+        .await
 }
 
 async fn founders(cluster: &Cluster) -> Result<Vec<(tessera_model::RangeId, Nodes)>> {

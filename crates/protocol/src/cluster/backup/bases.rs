@@ -100,7 +100,7 @@ impl Bases {
                     cursor: chunk.cursor.take(),
                     from: reading.from,
                     to: replica.unwritten().max(reading.from),
-                    horizon: context.map.expired_before(),
+                    horizon: context.map.has_all_outcomes_since(),
                 }),
                 // The bases of the node's other ranges wait for this one.
                 (Some(replica), Stage::Comparing(chunk))

@@ -89,10 +89,14 @@ impl Tellers {
         self.is_closed.store(true, Relaxed);
         eventually("the last calls end", || (Arc::strong_count(&self.transfers) == 1).then_some(()));
         let transfers = self.transfers.lock().unwrap().clone();
-        for some in transfers.chunks(100) {
-            self.runtime.block_on(join_all(some.iter().map(|it| it.send(&self.client))));
-        }
+        self.resend(&transfers, &self.client);
         transfers
+    }
+
+    fn resend(&self, transfers: &[Transfer], client: &Client) {
+        for some in transfers.chunks(100) {
+            self.runtime.block_on(join_all(some.iter().map(|it| it.send(client))));
+        }
     }
 }
 
@@ -227,6 +231,18 @@ fn recover_under_load(mut place: Place, does_survivor_lag: bool) -> Value {
     assert_same(&replay, &rows, last);
     dev.run("backup now --base").succeeds();
     assert!(place.window().contains(&first));
+    if does_survivor_lag {
+        // The second archive has nothing of the recovery but its rows.
+        let second = Place::folder();
+        dev.run(&format!("backup start --to {}", second.url)).succeeds();
+        dev.stop();
+        for source in [format!("{} --at {last}", place.url), second.url.clone()] {
+            let restored = Dev::start(&format!("--nodes 3 --restore {source}"));
+            let client = tellers.runtime.block_on(Client::connect([restored.address()])).unwrap();
+            tellers.resend(&transfers, &client);
+            audit(&transfers, &rows_of(&restored.address()), &report);
+        }
+    }
     report
 }
 
@@ -242,7 +258,10 @@ fn a_range_is_recovered_from_its_survivor_although_the_command_is_killed_at_ever
 #[test]
 fn the_books_are_off_by_exactly_the_torn_transactions_if_the_survivor_and_the_archive_have_lagged() {
     let report = recover_under_load(Place::folder(), true);
-    assert!(!report["torn"].as_array().unwrap().is_empty(), "{report}");
+    assert!(
+        !report["torn"].as_array().unwrap().is_empty() && report["refuses_older_ids"] == true,
+        "{report}"
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Neighbours are paired off, the cheapest to bring together first, and one of each pair goes to the nodes of the other.
 //! Each such move makes its pair cheaper, so the next plan finds the same pairs although nothing is remembered.
 
-use tessera_model::NodeId;
+use tessera_model::{Key, NodeId, Span};
 
 use super::account::{Account, Measure};
 use super::ledger::{Ledger, Prospect};
@@ -97,8 +97,9 @@ impl<'a> Ledger<'a> {
             if self.cost_of_move(range) / DETOUR_MAX > self.cost_of_move(other) {
                 continue;
             }
-            let usage = self.map.gauge(range.id).usage;
-            for &from in range.replicas().iter().filter(|node| !other.replicas().contains(node)) {
+            let (usage, nearer) = (self.map.gauge(range.id).usage, self.nearer_neighbour(range, other));
+            let stays = |node| nearer.into_iter().chain([other]).any(|it| it.replicas().contains(node));
+            for &from in range.replicas().iter().filter(|node| !stays(node)) {
                 let suits = |&&to: &&NodeId| {
                     self.is_allowed(&Prospect::new(range, Some(from), Some(to), Reason::Merge))
                         && self.can_bear(&self[to], usage)
@@ -110,6 +111,21 @@ impl<'a> Ledger<'a> {
             (self.fullness(&self[to]) - self.fullness(&self[from]), self[to].arriving)
         });
         moves
+    }
+
+    /// The range on the far side from `other`, if it could merge with that one and shares more nodes with it. Its last move
+    /// there may be barred, and the range would go to and fro if it then set out for `other`.
+    fn nearer_neighbour(&self, range: &'a Range, other: &Range) -> Option<&'a Range> {
+        let pair: Neighbours = if other.span.end == range.span.start {
+            [range, self.map.range_of(&range.span.end)]
+        } else {
+            let before = Span { start: Key::default(), end: range.span.start.clone() };
+            [self.map.ranges_over(&before).next_back()?, range]
+        };
+        let far = pair.into_iter().find(|it| it.id != range.id)?;
+        let shared = |it: &Range| it.replicas().iter().filter(|node| range.replicas().contains(node)).count();
+        let is_dormant = self.map.census().dormant.contains(&far.span.start);
+        (is_dormant && shared(far) > shared(other) && self.may_merge(pair)).then_some(far)
     }
 
     fn can_bear(&self, account: &Account, usage: Usage) -> bool {

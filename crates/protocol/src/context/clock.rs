@@ -37,7 +37,7 @@ const SLEW_PARTS: Offset = 8;
 /// The median may fall back by this much merely because samples were late.
 const DRIFT_MIN: Offset = 250_000_000;
 /// No one domain takes timestamps this far ahead of the median.
-const LEAD_MIN: Duration = TOLERANCE.saturating_add(Duration::from_secs(1));
+pub(crate) const LEAD_MIN: Duration = TOLERANCE.saturating_add(Duration::from_secs(1));
 /// Samples outlast a shorter pause, or step of the wall clock.
 const GAP_MIN: Duration = Duration::from_secs(1);
 /// The median may rise by this much without a recount.

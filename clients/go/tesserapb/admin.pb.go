@@ -3129,6 +3129,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_StopBackup
 	//	*ChangeRequest_Revoke
 	//	*ChangeRequest_Unrevoke
+	//	*ChangeRequest_Recover
 	//	*ChangeRequest_Quota
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
 	Keepers       []uint32               `protobuf:"varint,70,rep,packed,name=keepers,proto3" json:"keepers,omitempty"`
@@ -3317,6 +3318,15 @@ func (x *ChangeRequest) GetUnrevoke() string {
 	return ""
 }
 
+func (x *ChangeRequest) GetRecover() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetQuota() *Quota {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeRequest_Quota); ok {
@@ -3401,6 +3411,10 @@ type ChangeRequest_Unrevoke struct {
 	Unrevoke string `protobuf:"bytes,61,opt,name=unrevoke,proto3,oneof"`
 }
 
+type ChangeRequest_Recover struct {
+	Recover []byte `protobuf:"bytes,100,opt,name=recover,proto3,oneof"`
+}
+
 type ChangeRequest_Quota struct {
 	Quota *Quota `protobuf:"bytes,80,opt,name=quota,proto3,oneof"`
 }
@@ -3436,6 +3450,8 @@ func (*ChangeRequest_StopBackup) isChangeRequest_Change() {}
 func (*ChangeRequest_Revoke) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Unrevoke) isChangeRequest_Change() {}
+
+func (*ChangeRequest_Recover) isChangeRequest_Change() {}
 
 func (*ChangeRequest_Quota) isChangeRequest_Change() {}
 
@@ -3587,6 +3603,148 @@ func (*StopBackup) Descriptor() ([]byte, []int) {
 	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
+type TestifyRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Since  uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Types that are valid to be assigned to Question:
+	//
+	//	*TestifyRequest_Attempts
+	//	*TestifyRequest_Log
+	Question      isTestifyRequest_Question `protobuf_oneof:"question"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TestifyRequest) Reset() {
+	*x = TestifyRequest{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TestifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TestifyRequest) ProtoMessage() {}
+
+func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
+func (*TestifyRequest) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *TestifyRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *TestifyRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *TestifyRequest) GetQuestion() isTestifyRequest_Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *TestifyRequest) GetAttempts() []byte {
+	if x != nil {
+		if x, ok := x.Question.(*TestifyRequest_Attempts); ok {
+			return x.Attempts
+		}
+	}
+	return nil
+}
+
+func (x *TestifyRequest) GetLog() []byte {
+	if x != nil {
+		if x, ok := x.Question.(*TestifyRequest_Log); ok {
+			return x.Log
+		}
+	}
+	return nil
+}
+
+type isTestifyRequest_Question interface {
+	isTestifyRequest_Question()
+}
+
+type TestifyRequest_Attempts struct {
+	Attempts []byte `protobuf:"bytes,3,opt,name=attempts,proto3,oneof"`
+}
+
+type TestifyRequest_Log struct {
+	Log []byte `protobuf:"bytes,4,opt,name=log,proto3,oneof"`
+}
+
+func (*TestifyRequest_Attempts) isTestifyRequest_Question() {}
+
+func (*TestifyRequest_Log) isTestifyRequest_Question() {}
+
+type TestifyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answer        []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TestifyResponse) Reset() {
+	*x = TestifyResponse{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TestifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TestifyResponse) ProtoMessage() {}
+
+func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
+func (*TestifyResponse) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *TestifyResponse) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type PurgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -3599,7 +3757,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3769,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[41]
+	mi := &file_tessera_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3782,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PurgeRequest) GetPrefix() []byte {
@@ -3664,7 +3822,7 @@ type PurgeResponse struct {
 
 func (x *PurgeResponse) Reset() {
 	*x = PurgeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3834,7 @@ func (x *PurgeResponse) String() string {
 func (*PurgeResponse) ProtoMessage() {}
 
 func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[42]
+	mi := &file_tessera_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3847,7 @@ func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeResponse.ProtoReflect.Descriptor instead.
 func (*PurgeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PurgeResponse) GetKept() []string {
@@ -3711,7 +3869,7 @@ type ProbeArchiveRequest struct {
 
 func (x *ProbeArchiveRequest) Reset() {
 	*x = ProbeArchiveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3881,7 @@ func (x *ProbeArchiveRequest) String() string {
 func (*ProbeArchiveRequest) ProtoMessage() {}
 
 func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[43]
+	mi := &file_tessera_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3894,7 @@ func (x *ProbeArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProbeArchiveRequest) GetArchive() *Archive {
@@ -3775,7 +3933,7 @@ type ProbeArchiveResponse struct {
 
 func (x *ProbeArchiveResponse) Reset() {
 	*x = ProbeArchiveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3945,7 @@ func (x *ProbeArchiveResponse) String() string {
 func (*ProbeArchiveResponse) ProtoMessage() {}
 
 func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[44]
+	mi := &file_tessera_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3958,7 @@ func (x *ProbeArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ProbeArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type CutNowRequest struct {
@@ -3811,7 +3969,7 @@ type CutNowRequest struct {
 
 func (x *CutNowRequest) Reset() {
 	*x = CutNowRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3981,7 @@ func (x *CutNowRequest) String() string {
 func (*CutNowRequest) ProtoMessage() {}
 
 func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[45]
+	mi := &file_tessera_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3994,7 @@ func (x *CutNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowRequest.ProtoReflect.Descriptor instead.
 func (*CutNowRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type CutNowResponse struct {
@@ -3848,7 +4006,7 @@ type CutNowResponse struct {
 
 func (x *CutNowResponse) Reset() {
 	*x = CutNowResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +4018,7 @@ func (x *CutNowResponse) String() string {
 func (*CutNowResponse) ProtoMessage() {}
 
 func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[46]
+	mi := &file_tessera_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +4031,7 @@ func (x *CutNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutNowResponse.ProtoReflect.Descriptor instead.
 func (*CutNowResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CutNowResponse) GetAt() uint64 {
@@ -3894,7 +4052,7 @@ type ConfirmCutRequest struct {
 
 func (x *ConfirmCutRequest) Reset() {
 	*x = ConfirmCutRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4064,7 @@ func (x *ConfirmCutRequest) String() string {
 func (*ConfirmCutRequest) ProtoMessage() {}
 
 func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[47]
+	mi := &file_tessera_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4077,7 @@ func (x *ConfirmCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCutRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ConfirmCutRequest) GetArchive() *Archive {
@@ -3951,7 +4109,7 @@ type ConfirmCutResponse struct {
 
 func (x *ConfirmCutResponse) Reset() {
 	*x = ConfirmCutResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4121,7 @@ func (x *ConfirmCutResponse) String() string {
 func (*ConfirmCutResponse) ProtoMessage() {}
 
 func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[48]
+	mi := &file_tessera_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4134,7 @@ func (x *ConfirmCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCutResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCutResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type FindWritesRequest struct {
@@ -3989,7 +4147,7 @@ type FindWritesRequest struct {
 
 func (x *FindWritesRequest) Reset() {
 	*x = FindWritesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4159,7 @@ func (x *FindWritesRequest) String() string {
 func (*FindWritesRequest) ProtoMessage() {}
 
 func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[49]
+	mi := &file_tessera_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4172,7 @@ func (x *FindWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesRequest.ProtoReflect.Descriptor instead.
 func (*FindWritesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FindWritesRequest) GetDebtors() []uint32 {
@@ -4043,7 +4201,7 @@ type FindWritesResponse struct {
 
 func (x *FindWritesResponse) Reset() {
 	*x = FindWritesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4213,7 @@ func (x *FindWritesResponse) String() string {
 func (*FindWritesResponse) ProtoMessage() {}
 
 func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[50]
+	mi := &file_tessera_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4226,7 @@ func (x *FindWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWritesResponse.ProtoReflect.Descriptor instead.
 func (*FindWritesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FindWritesResponse) GetSecured() []*Region {
@@ -4111,7 +4269,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4281,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[51]
+	mi := &file_tessera_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4294,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Region) GetStart() []byte {
@@ -4177,7 +4335,7 @@ type WriteBaseRequest struct {
 
 func (x *WriteBaseRequest) Reset() {
 	*x = WriteBaseRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4347,7 @@ func (x *WriteBaseRequest) String() string {
 func (*WriteBaseRequest) ProtoMessage() {}
 
 func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[52]
+	mi := &file_tessera_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4360,7 @@ func (x *WriteBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseRequest.ProtoReflect.Descriptor instead.
 func (*WriteBaseRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WriteBaseRequest) GetRange() uint64 {
@@ -4227,7 +4385,7 @@ type WriteBaseResponse struct {
 
 func (x *WriteBaseResponse) Reset() {
 	*x = WriteBaseResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4397,7 @@ func (x *WriteBaseResponse) String() string {
 func (*WriteBaseResponse) ProtoMessage() {}
 
 func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[53]
+	mi := &file_tessera_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4410,7 @@ func (x *WriteBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBaseResponse.ProtoReflect.Descriptor instead.
 func (*WriteBaseResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type LoadRequest struct {
@@ -4270,7 +4428,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4440,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[54]
+	mi := &file_tessera_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4453,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LoadRequest) GetUrl() string {
@@ -4359,7 +4517,7 @@ type RangeToLoad struct {
 
 func (x *RangeToLoad) Reset() {
 	*x = RangeToLoad{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4529,7 @@ func (x *RangeToLoad) String() string {
 func (*RangeToLoad) ProtoMessage() {}
 
 func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[55]
+	mi := &file_tessera_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4542,7 @@ func (x *RangeToLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeToLoad.ProtoReflect.Descriptor instead.
 func (*RangeToLoad) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RangeToLoad) GetStart() []byte {
@@ -4426,7 +4584,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4596,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[56]
+	mi := &file_tessera_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4609,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LoadResponse) GetCandidateToken() uint64 {
@@ -4484,7 +4642,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4654,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[57]
+	mi := &file_tessera_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4667,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConfirmRequest) GetEpoch() uint64 {
@@ -4529,7 +4687,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4699,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[58]
+	mi := &file_tessera_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4712,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConfirmResponse) GetMember() uint32 {
@@ -4589,7 +4747,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4759,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[59]
+	mi := &file_tessera_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4772,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *OverruleRequest) GetRuling() isOverruleRequest_Ruling {
@@ -4744,7 +4902,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4756,7 +4914,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[60]
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4769,7 +4927,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *KeptRows) GetName() string {
@@ -4803,7 +4961,7 @@ type ReplicaId struct {
 
 func (x *ReplicaId) Reset() {
 	*x = ReplicaId{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4973,7 @@ func (x *ReplicaId) String() string {
 func (*ReplicaId) ProtoMessage() {}
 
 func (x *ReplicaId) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[61]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4986,7 @@ func (x *ReplicaId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaId.ProtoReflect.Descriptor instead.
 func (*ReplicaId) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReplicaId) GetName() string {
@@ -4855,7 +5013,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +5025,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +5038,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -4909,7 +5067,7 @@ type StoredRow struct {
 
 func (x *StoredRow) Reset() {
 	*x = StoredRow{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5079,7 @@ func (x *StoredRow) String() string {
 func (*StoredRow) ProtoMessage() {}
 
 func (x *StoredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5092,7 @@ func (x *StoredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRow.ProtoReflect.Descriptor instead.
 func (*StoredRow) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StoredRow) GetKey() []byte {
@@ -4974,7 +5132,7 @@ type FlawsRequest struct {
 
 func (x *FlawsRequest) Reset() {
 	*x = FlawsRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5144,7 @@ func (x *FlawsRequest) String() string {
 func (*FlawsRequest) ProtoMessage() {}
 
 func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5157,7 @@ func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlawsRequest.ProtoReflect.Descriptor instead.
 func (*FlawsRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *FlawsRequest) GetReplica() *ReplicaId {
@@ -5021,7 +5179,7 @@ type FlawsResponse struct {
 
 func (x *FlawsResponse) Reset() {
 	*x = FlawsResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5191,7 @@ func (x *FlawsResponse) String() string {
 func (*FlawsResponse) ProtoMessage() {}
 
 func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5204,7 @@ func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlawsResponse.ProtoReflect.Descriptor instead.
 func (*FlawsResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FlawsResponse) GetBroken() []*KeySpan {
@@ -5088,7 +5246,7 @@ type ReadStoredRequest struct {
 
 func (x *ReadStoredRequest) Reset() {
 	*x = ReadStoredRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5258,7 @@ func (x *ReadStoredRequest) String() string {
 func (*ReadStoredRequest) ProtoMessage() {}
 
 func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5271,7 @@ func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredRequest.ProtoReflect.Descriptor instead.
 func (*ReadStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadStoredRequest) GetReplica() *ReplicaId {
@@ -5147,7 +5305,7 @@ type ReadStoredResponse struct {
 
 func (x *ReadStoredResponse) Reset() {
 	*x = ReadStoredResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5159,7 +5317,7 @@ func (x *ReadStoredResponse) String() string {
 func (*ReadStoredResponse) ProtoMessage() {}
 
 func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5172,7 +5330,7 @@ func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredResponse.ProtoReflect.Descriptor instead.
 func (*ReadStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadStoredResponse) GetRows() []*StoredRow {
@@ -5202,7 +5360,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5372,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5385,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *MendRequest) GetReplica() *ReplicaId {
@@ -5275,7 +5433,7 @@ type MendResponse struct {
 
 func (x *MendResponse) Reset() {
 	*x = MendResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5445,7 @@ func (x *MendResponse) String() string {
 func (*MendResponse) ProtoMessage() {}
 
 func (x *MendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5458,7 @@ func (x *MendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendResponse.ProtoReflect.Descriptor instead.
 func (*MendResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *MendResponse) GetSpans() []*KeySpan {
@@ -5328,7 +5486,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5340,7 +5498,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5353,7 +5511,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -5387,7 +5545,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5399,7 +5557,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5412,7 +5570,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -5438,7 +5596,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5608,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5621,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -5482,7 +5640,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5652,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5665,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -5527,7 +5685,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5697,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5710,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -5581,7 +5739,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5593,7 +5751,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5606,7 +5764,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -5647,7 +5805,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5659,7 +5817,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5672,7 +5830,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -5699,7 +5857,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +5869,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +5882,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -5762,7 +5920,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5774,7 +5932,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5787,7 +5945,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -5890,7 +6048,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5902,7 +6060,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5915,7 +6073,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -5935,7 +6093,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6105,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6118,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -5988,7 +6146,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6158,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6171,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -6047,7 +6205,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6217,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6230,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListOutcomesRequest) GetStart() []byte {
@@ -6099,7 +6257,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6111,7 +6269,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6124,7 +6282,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListOutcomesResponse) GetEnd() []byte {
@@ -6152,7 +6310,7 @@ type ListedOutcome struct {
 
 func (x *ListedOutcome) Reset() {
 	*x = ListedOutcome{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6164,7 +6322,7 @@ func (x *ListedOutcome) String() string {
 func (*ListedOutcome) ProtoMessage() {}
 
 func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6177,7 +6335,7 @@ func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedOutcome.ProtoReflect.Descriptor instead.
 func (*ListedOutcome) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListedOutcome) GetHomeKey() []byte {
@@ -6211,7 +6369,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6223,7 +6381,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6236,7 +6394,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ProveRequest) GetStart() []byte {
@@ -6264,7 +6422,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[86]
+	mi := &file_tessera_v1_admin_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6276,7 +6434,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[86]
+	mi := &file_tessera_v1_admin_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6289,7 +6447,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ProveResponse) GetEnd() []byte {
@@ -6326,7 +6484,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[87]
+	mi := &file_tessera_v1_admin_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6338,7 +6496,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[87]
+	mi := &file_tessera_v1_admin_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6351,7 +6509,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{87}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -6399,7 +6557,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[91]
+	mi := &file_tessera_v1_admin_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6411,7 +6569,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[91]
+	mi := &file_tessera_v1_admin_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6609,7 @@ type RequestTrace_Span struct {
 
 func (x *RequestTrace_Span) Reset() {
 	*x = RequestTrace_Span{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[92]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6463,7 +6621,7 @@ func (x *RequestTrace_Span) String() string {
 func (*RequestTrace_Span) ProtoMessage() {}
 
 func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[92]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6504,7 +6662,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[93]
+	mi := &file_tessera_v1_admin_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6516,7 +6674,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[93]
+	mi := &file_tessera_v1_admin_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6565,7 +6723,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[94]
+	mi := &file_tessera_v1_admin_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6735,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[94]
+	mi := &file_tessera_v1_admin_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6631,7 +6789,7 @@ type ProveResponse_Stretch struct {
 
 func (x *ProveResponse_Stretch) Reset() {
 	*x = ProveResponse_Stretch{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[95]
+	mi := &file_tessera_v1_admin_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +6801,7 @@ func (x *ProveResponse_Stretch) String() string {
 func (*ProveResponse_Stretch) ProtoMessage() {}
 
 func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[95]
+	mi := &file_tessera_v1_admin_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +6814,7 @@ func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*ProveResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{88, 0}
 }
 
 func (x *ProveResponse_Stretch) GetStart() []byte {
@@ -6948,7 +7106,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12'\n" +
 	"\x05usage\x18\x04 \x01(\v2\x11.tessera.v1.UsageR\x05usage\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12!\n" +
-	"\fsource_share\x18\x06 \x01(\x01R\vsourceShare\"\xe3\x05\n" +
+	"\fsource_share\x18\x06 \x01(\x01R\vsourceShare\"\xff\x05\n" +
 	"\rChangeRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x15.tessera.v1.MoveRangeH\x00R\x04move\x120\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x16.tessera.v1.CancelMoveH\x00R\x06cancel\x12\x16\n" +
@@ -6967,7 +7125,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\vstop_backup\x183 \x01(\v2\x16.tessera.v1.StopBackupH\x00R\n" +
 	"stopBackup\x12\x18\n" +
 	"\x06revoke\x18< \x01(\tH\x00R\x06revoke\x12\x1c\n" +
-	"\bunrevoke\x18= \x01(\tH\x00R\bunrevoke\x12)\n" +
+	"\bunrevoke\x18= \x01(\tH\x00R\bunrevoke\x12\x1a\n" +
+	"\arecover\x18d \x01(\fH\x00R\arecover\x12)\n" +
 	"\x05quota\x18P \x01(\v2\x11.tessera.v1.QuotaH\x00R\x05quota\x12\x18\n" +
 	"\akeepers\x18F \x03(\rR\akeepersB\b\n" +
 	"\x06changeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"O\n" +
@@ -6979,7 +7138,16 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
 	"\atick_ms\x18\x02 \x01(\rR\x06tickMs\"\f\n" +
 	"\n" +
-	"StopBackup\"\x84\x01\n" +
+	"StopBackup\"|\n" +
+	"\x0eTestifyRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x1c\n" +
+	"\battempts\x18\x03 \x01(\fH\x00R\battempts\x12\x12\n" +
+	"\x03log\x18\x04 \x01(\fH\x00R\x03logB\n" +
+	"\n" +
+	"\bquestion\")\n" +
+	"\x0fTestifyResponse\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\"\x84\x01\n" +
 	"\fPurgeRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x18\n" +
 	"\arewrite\x18\x02 \x01(\bR\arewrite\x12!\n" +
@@ -7220,7 +7388,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\rFINDING_SOUND\x10\x01\x12\x15\n" +
 	"\x11FINDING_UNCHECKED\x10\x02\x12\x13\n" +
 	"\x0fFINDING_DAMAGED\x10\x03\x12\x14\n" +
-	"\x10FINDING_DISPUTED\x10\x042\xe3\r\n" +
+	"\x10FINDING_DISPUTED\x10\x042\xa7\x0e\n" +
 	"\x05Admin\x12E\n" +
 	"\bIdentify\x12\x1b.tessera.v1.IdentifyRequest\x1a\x1c.tessera.v1.IdentifyResponse\x12<\n" +
 	"\x05Found\x12\x18.tessera.v1.FoundRequest\x1a\x19.tessera.v1.FoundResponse\x12B\n" +
@@ -7250,7 +7418,8 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x05Flaws\x12\x18.tessera.v1.FlawsRequest\x1a\x19.tessera.v1.FlawsResponse\x12K\n" +
 	"\n" +
 	"ReadStored\x12\x1d.tessera.v1.ReadStoredRequest\x1a\x1e.tessera.v1.ReadStoredResponse\x129\n" +
-	"\x04Mend\x12\x17.tessera.v1.MendRequest\x1a\x18.tessera.v1.MendResponse2N\n" +
+	"\x04Mend\x12\x17.tessera.v1.MendRequest\x1a\x18.tessera.v1.MendResponse\x12B\n" +
+	"\aTestify\x12\x1a.tessera.v1.TestifyRequest\x1a\x1b.tessera.v1.TestifyResponse2N\n" +
 	"\aGateway\x12C\n" +
 	"\x06Tunnel\x12\x19.tessera.v1.TunnelRequest\x1a\x1a.tessera.v1.TunnelResponse(\x010\x01B@\n" +
 	"\n" +
@@ -7269,7 +7438,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 96)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),             // 0: tessera.v1.DisputeState
 	(Condition)(0),                // 1: tessera.v1.Condition
@@ -7317,72 +7486,74 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*Quota)(nil),                 // 43: tessera.v1.Quota
 	(*Archive)(nil),               // 44: tessera.v1.Archive
 	(*StopBackup)(nil),            // 45: tessera.v1.StopBackup
-	(*PurgeRequest)(nil),          // 46: tessera.v1.PurgeRequest
-	(*PurgeResponse)(nil),         // 47: tessera.v1.PurgeResponse
-	(*ProbeArchiveRequest)(nil),   // 48: tessera.v1.ProbeArchiveRequest
-	(*ProbeArchiveResponse)(nil),  // 49: tessera.v1.ProbeArchiveResponse
-	(*CutNowRequest)(nil),         // 50: tessera.v1.CutNowRequest
-	(*CutNowResponse)(nil),        // 51: tessera.v1.CutNowResponse
-	(*ConfirmCutRequest)(nil),     // 52: tessera.v1.ConfirmCutRequest
-	(*ConfirmCutResponse)(nil),    // 53: tessera.v1.ConfirmCutResponse
-	(*FindWritesRequest)(nil),     // 54: tessera.v1.FindWritesRequest
-	(*FindWritesResponse)(nil),    // 55: tessera.v1.FindWritesResponse
-	(*Region)(nil),                // 56: tessera.v1.Region
-	(*WriteBaseRequest)(nil),      // 57: tessera.v1.WriteBaseRequest
-	(*WriteBaseResponse)(nil),     // 58: tessera.v1.WriteBaseResponse
-	(*LoadRequest)(nil),           // 59: tessera.v1.LoadRequest
-	(*RangeToLoad)(nil),           // 60: tessera.v1.RangeToLoad
-	(*LoadResponse)(nil),          // 61: tessera.v1.LoadResponse
-	(*ConfirmRequest)(nil),        // 62: tessera.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),       // 63: tessera.v1.ConfirmResponse
-	(*OverruleRequest)(nil),       // 64: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),              // 65: tessera.v1.KeptRows
-	(*ReplicaId)(nil),             // 66: tessera.v1.ReplicaId
-	(*KeySpan)(nil),               // 67: tessera.v1.KeySpan
-	(*StoredRow)(nil),             // 68: tessera.v1.StoredRow
-	(*FlawsRequest)(nil),          // 69: tessera.v1.FlawsRequest
-	(*FlawsResponse)(nil),         // 70: tessera.v1.FlawsResponse
-	(*ReadStoredRequest)(nil),     // 71: tessera.v1.ReadStoredRequest
-	(*ReadStoredResponse)(nil),    // 72: tessera.v1.ReadStoredResponse
-	(*MendRequest)(nil),           // 73: tessera.v1.MendRequest
-	(*MendResponse)(nil),          // 74: tessera.v1.MendResponse
-	(*TrustedLife)(nil),           // 75: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),          // 76: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),               // 77: tessera.v1.Orphans
-	(*OverruleResponse)(nil),      // 78: tessera.v1.OverruleResponse
-	(*Finalize)(nil),              // 79: tessera.v1.Finalize
-	(*MoveRange)(nil),             // 80: tessera.v1.MoveRange
-	(*CancelMove)(nil),            // 81: tessera.v1.CancelMove
-	(*MergeRanges)(nil),           // 82: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),        // 83: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),        // 84: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),        // 85: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),       // 86: tessera.v1.CompareResponse
-	(*ListOutcomesRequest)(nil),   // 87: tessera.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),  // 88: tessera.v1.ListOutcomesResponse
-	(*ListedOutcome)(nil),         // 89: tessera.v1.ListedOutcome
-	(*ProveRequest)(nil),          // 90: tessera.v1.ProveRequest
-	(*ProveResponse)(nil),         // 91: tessera.v1.ProveResponse
-	(*ComparedReplica)(nil),       // 92: tessera.v1.ComparedReplica
-	nil,                           // 93: tessera.v1.ReportResponse.CountersEntry
-	nil,                           // 94: tessera.v1.ReportResponse.AnswersEntry
-	nil,                           // 95: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),       // 96: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Span)(nil),     // 97: tessera.v1.RequestTrace.Span
-	(*RequestTrace_Attempt)(nil),  // 98: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),    // 99: tessera.v1.RequestTrace.Event
-	(*ProveResponse_Stretch)(nil), // 100: tessera.v1.ProveResponse.Stretch
+	(*TestifyRequest)(nil),        // 46: tessera.v1.TestifyRequest
+	(*TestifyResponse)(nil),       // 47: tessera.v1.TestifyResponse
+	(*PurgeRequest)(nil),          // 48: tessera.v1.PurgeRequest
+	(*PurgeResponse)(nil),         // 49: tessera.v1.PurgeResponse
+	(*ProbeArchiveRequest)(nil),   // 50: tessera.v1.ProbeArchiveRequest
+	(*ProbeArchiveResponse)(nil),  // 51: tessera.v1.ProbeArchiveResponse
+	(*CutNowRequest)(nil),         // 52: tessera.v1.CutNowRequest
+	(*CutNowResponse)(nil),        // 53: tessera.v1.CutNowResponse
+	(*ConfirmCutRequest)(nil),     // 54: tessera.v1.ConfirmCutRequest
+	(*ConfirmCutResponse)(nil),    // 55: tessera.v1.ConfirmCutResponse
+	(*FindWritesRequest)(nil),     // 56: tessera.v1.FindWritesRequest
+	(*FindWritesResponse)(nil),    // 57: tessera.v1.FindWritesResponse
+	(*Region)(nil),                // 58: tessera.v1.Region
+	(*WriteBaseRequest)(nil),      // 59: tessera.v1.WriteBaseRequest
+	(*WriteBaseResponse)(nil),     // 60: tessera.v1.WriteBaseResponse
+	(*LoadRequest)(nil),           // 61: tessera.v1.LoadRequest
+	(*RangeToLoad)(nil),           // 62: tessera.v1.RangeToLoad
+	(*LoadResponse)(nil),          // 63: tessera.v1.LoadResponse
+	(*ConfirmRequest)(nil),        // 64: tessera.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),       // 65: tessera.v1.ConfirmResponse
+	(*OverruleRequest)(nil),       // 66: tessera.v1.OverruleRequest
+	(*KeptRows)(nil),              // 67: tessera.v1.KeptRows
+	(*ReplicaId)(nil),             // 68: tessera.v1.ReplicaId
+	(*KeySpan)(nil),               // 69: tessera.v1.KeySpan
+	(*StoredRow)(nil),             // 70: tessera.v1.StoredRow
+	(*FlawsRequest)(nil),          // 71: tessera.v1.FlawsRequest
+	(*FlawsResponse)(nil),         // 72: tessera.v1.FlawsResponse
+	(*ReadStoredRequest)(nil),     // 73: tessera.v1.ReadStoredRequest
+	(*ReadStoredResponse)(nil),    // 74: tessera.v1.ReadStoredResponse
+	(*MendRequest)(nil),           // 75: tessera.v1.MendRequest
+	(*MendResponse)(nil),          // 76: tessera.v1.MendResponse
+	(*TrustedLife)(nil),           // 77: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),          // 78: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),               // 79: tessera.v1.Orphans
+	(*OverruleResponse)(nil),      // 80: tessera.v1.OverruleResponse
+	(*Finalize)(nil),              // 81: tessera.v1.Finalize
+	(*MoveRange)(nil),             // 82: tessera.v1.MoveRange
+	(*CancelMove)(nil),            // 83: tessera.v1.CancelMove
+	(*MergeRanges)(nil),           // 84: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),        // 85: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),        // 86: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),        // 87: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),       // 88: tessera.v1.CompareResponse
+	(*ListOutcomesRequest)(nil),   // 89: tessera.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),  // 90: tessera.v1.ListOutcomesResponse
+	(*ListedOutcome)(nil),         // 91: tessera.v1.ListedOutcome
+	(*ProveRequest)(nil),          // 92: tessera.v1.ProveRequest
+	(*ProveResponse)(nil),         // 93: tessera.v1.ProveResponse
+	(*ComparedReplica)(nil),       // 94: tessera.v1.ComparedReplica
+	nil,                           // 95: tessera.v1.ReportResponse.CountersEntry
+	nil,                           // 96: tessera.v1.ReportResponse.AnswersEntry
+	nil,                           // 97: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),       // 98: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),     // 99: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil),  // 100: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),    // 101: tessera.v1.RequestTrace.Event
+	(*ProveResponse_Stretch)(nil), // 102: tessera.v1.ProveResponse.Stretch
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	7,   // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	14,  // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	15,  // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	93,  // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	95,  // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	24,  // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	25,  // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	94,  // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	96,  // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	21,  // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	95,  // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	97,  // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	20,  // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	22,  // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	23,  // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -7392,11 +7563,11 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	26,  // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
 	0,   // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	31,  // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	96,  // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	98,  // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	34,  // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	35,  // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	98,  // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	97,  // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	100, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	99,  // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
 	35,  // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	35,  // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
 	2,   // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
@@ -7405,42 +7576,42 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	41,  // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
 	41,  // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
 	40,  // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
-	80,  // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	81,  // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	82,  // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	83,  // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	79,  // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	82,  // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	83,  // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	84,  // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	85,  // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	81,  // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
 	44,  // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
 	45,  // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	43,  // 38: tessera.v1.ChangeRequest.quota:type_name -> tessera.v1.Quota
 	44,  // 39: tessera.v1.ProbeArchiveRequest.archive:type_name -> tessera.v1.Archive
 	44,  // 40: tessera.v1.ConfirmCutRequest.archive:type_name -> tessera.v1.Archive
-	56,  // 41: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
-	56,  // 42: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
-	56,  // 43: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
-	60,  // 44: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	77,  // 45: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	76,  // 46: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	75,  // 47: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	65,  // 48: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	66,  // 49: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
-	67,  // 50: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
-	67,  // 51: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
-	67,  // 52: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
+	58,  // 41: tessera.v1.FindWritesResponse.secured:type_name -> tessera.v1.Region
+	58,  // 42: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
+	58,  // 43: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
+	62,  // 44: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
+	79,  // 45: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	78,  // 46: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	77,  // 47: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	67,  // 48: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	68,  // 49: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
+	69,  // 50: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
+	69,  // 51: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
+	69,  // 52: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
 	3,   // 53: tessera.v1.FlawsResponse.objection:type_name -> tessera.v1.Objection
-	66,  // 54: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
-	67,  // 55: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
-	68,  // 56: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
-	66,  // 57: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
-	67,  // 58: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
-	68,  // 59: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
-	67,  // 60: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
-	68,  // 61: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
-	92,  // 62: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	89,  // 63: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
-	100, // 64: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
+	68,  // 54: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
+	69,  // 55: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
+	70,  // 56: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
+	68,  // 57: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
+	69,  // 58: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
+	70,  // 59: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
+	69,  // 60: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
+	70,  // 61: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
+	94,  // 62: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	91,  // 63: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
+	102, // 64: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
 	4,   // 65: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	99,  // 66: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	101, // 66: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
 	8,   // 67: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
 	10,  // 68: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
 	12,  // 69: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
@@ -7451,52 +7622,54 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	36,  // 74: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
 	38,  // 75: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
 	42,  // 76: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	62,  // 77: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	64,  // 78: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	85,  // 79: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	90,  // 80: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
-	90,  // 81: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
-	87,  // 82: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
-	48,  // 83: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	50,  // 84: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	52,  // 85: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	54,  // 86: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	57,  // 87: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	59,  // 88: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	46,  // 89: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	69,  // 90: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
-	71,  // 91: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
-	73,  // 92: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
-	5,   // 93: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	9,   // 94: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	11,  // 95: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	13,  // 96: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	17,  // 97: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	19,  // 98: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	30,  // 99: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	33,  // 100: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	37,  // 101: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	39,  // 102: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	84,  // 103: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	63,  // 104: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	78,  // 105: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	86,  // 106: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	91,  // 107: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
-	91,  // 108: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
-	88,  // 109: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
-	49,  // 110: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	51,  // 111: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	53,  // 112: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	55,  // 113: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	58,  // 114: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	61,  // 115: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	47,  // 116: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	70,  // 117: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
-	72,  // 118: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
-	74,  // 119: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
-	6,   // 120: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	94,  // [94:121] is the sub-list for method output_type
-	67,  // [67:94] is the sub-list for method input_type
+	64,  // 77: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	66,  // 78: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	87,  // 79: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	92,  // 80: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
+	92,  // 81: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
+	89,  // 82: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	50,  // 83: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	52,  // 84: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	54,  // 85: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	56,  // 86: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	59,  // 87: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	61,  // 88: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	48,  // 89: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	71,  // 90: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
+	73,  // 91: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
+	75,  // 92: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
+	46,  // 93: tessera.v1.Admin.Testify:input_type -> tessera.v1.TestifyRequest
+	5,   // 94: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	9,   // 95: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	11,  // 96: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	13,  // 97: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	17,  // 98: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	19,  // 99: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	30,  // 100: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	33,  // 101: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	37,  // 102: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	39,  // 103: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	86,  // 104: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	65,  // 105: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	80,  // 106: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	88,  // 107: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	93,  // 108: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
+	93,  // 109: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
+	90,  // 110: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	51,  // 111: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	53,  // 112: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	55,  // 113: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	57,  // 114: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	60,  // 115: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	63,  // 116: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	49,  // 117: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	72,  // 118: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
+	74,  // 119: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
+	76,  // 120: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
+	47,  // 121: tessera.v1.Admin.Testify:output_type -> tessera.v1.TestifyResponse
+	6,   // 122: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	95,  // [95:123] is the sub-list for method output_type
+	67,  // [67:95] is the sub-list for method input_type
 	67,  // [67:67] is the sub-list for extension type_name
 	67,  // [67:67] is the sub-list for extension extendee
 	0,   // [0:67] is the sub-list for field type_name
@@ -7533,10 +7706,15 @@ func file_tessera_v1_admin_proto_init() {
 		(*ChangeRequest_StopBackup)(nil),
 		(*ChangeRequest_Revoke)(nil),
 		(*ChangeRequest_Unrevoke)(nil),
+		(*ChangeRequest_Recover)(nil),
 		(*ChangeRequest_Quota)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[59].OneofWrappers = []any{
+	file_tessera_v1_admin_proto_msgTypes[41].OneofWrappers = []any{
+		(*TestifyRequest_Attempts)(nil),
+		(*TestifyRequest_Log)(nil),
+	}
+	file_tessera_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[61].OneofWrappers = []any{
 		(*OverruleRequest_TrustDisk)(nil),
 		(*OverruleRequest_Resume)(nil),
 		(*OverruleRequest_TrustReboot)(nil),
@@ -7545,19 +7723,19 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[78].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[87].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[94].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[80].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[89].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[96].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   96,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

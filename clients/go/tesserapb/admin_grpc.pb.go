@@ -45,6 +45,7 @@ const (
 	Admin_Flaws_FullMethodName          = "/tessera.v1.Admin/Flaws"
 	Admin_ReadStored_FullMethodName     = "/tessera.v1.Admin/ReadStored"
 	Admin_Mend_FullMethodName           = "/tessera.v1.Admin/Mend"
+	Admin_Testify_FullMethodName        = "/tessera.v1.Admin/Testify"
 )
 
 // AdminClient is the client API for Admin service.
@@ -77,6 +78,7 @@ type AdminClient interface {
 	Flaws(ctx context.Context, in *FlawsRequest, opts ...grpc.CallOption) (*FlawsResponse, error)
 	ReadStored(ctx context.Context, in *ReadStoredRequest, opts ...grpc.CallOption) (*ReadStoredResponse, error)
 	Mend(ctx context.Context, in *MendRequest, opts ...grpc.CallOption) (*MendResponse, error)
+	Testify(ctx context.Context, in *TestifyRequest, opts ...grpc.CallOption) (*TestifyResponse, error)
 }
 
 type adminClient struct {
@@ -347,6 +349,16 @@ func (c *adminClient) Mend(ctx context.Context, in *MendRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *adminClient) Testify(ctx context.Context, in *TestifyRequest, opts ...grpc.CallOption) (*TestifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TestifyResponse)
+	err := c.cc.Invoke(ctx, Admin_Testify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -377,6 +389,7 @@ type AdminServer interface {
 	Flaws(context.Context, *FlawsRequest) (*FlawsResponse, error)
 	ReadStored(context.Context, *ReadStoredRequest) (*ReadStoredResponse, error)
 	Mend(context.Context, *MendRequest) (*MendResponse, error)
+	Testify(context.Context, *TestifyRequest) (*TestifyResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -464,6 +477,9 @@ func (UnimplementedAdminServer) ReadStored(context.Context, *ReadStoredRequest) 
 }
 func (UnimplementedAdminServer) Mend(context.Context, *MendRequest) (*MendResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Mend not implemented")
+}
+func (UnimplementedAdminServer) Testify(context.Context, *TestifyRequest) (*TestifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Testify not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -954,6 +970,24 @@ func _Admin_Mend_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Testify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TestifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Testify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Testify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Testify(ctx, req.(*TestifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1064,6 +1098,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Mend",
 			Handler:    _Admin_Mend_Handler,
+		},
+		{
+			MethodName: "Testify",
+			Handler:    _Admin_Testify_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

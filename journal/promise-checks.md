@@ -11,6 +11,61 @@ has every run, the failed ones too. The tools share no code with `testing/`, and
 
 All runs were on one machine, on four to eight cores that they often shared with each other.
 
+## Early parts, snapshots, lifetimes and quotas
+
+A second reader (a model), who wrote none of the product, ran the check with [the additions for version 10](promise-check-for-version-10.md), and with [new ones](promise-check-for-snapshots-and-lifetimes.patch) on top.
+The runs had three cores of a machine whose load was 50 to 80, and often overlapped in pairs. **No run gave a wrong answer or lost a row, but one found [a slice that lacked four answered commits](bug-a-slice-lacked-its-last-commits.md), which is not explained.**
+
+### What was added
+
+| | promise | how it is tried |
+|---|---|---|
+| 145 | A snapshot has just the rows of its time, so sums balance and no view is mixed. One that is lost gave only right pages. | Four readers open snapshots throughout. They read at once or up to 15 s later, from any nodes, in both directions, and by suffix. Each row is held against the model. |
+| 146 | It has all that was answered or read before its opening, and nothing that was sent after it. | The record's times and versions. |
+| 147 | It outlasts one failure. | After each round, a replica is killed, paused or restarted under one. |
+| 148 | No row goes before its lifetime is over, or at a timestamp before its expiry, and that lies within the promised margin. | Pairs of rows in two ranges, mostly over older values. One node's clock after another is wrong by 1.5 s to two days. |
+| 149 | A row that has gone stays so. Both rows of a pair, snapshots and exports agree. An add fails until then and begins at 0 afterwards, and a plain put keeps the row. | Gets, scans and writes at any node, most often just as a row goes, and again after a power cut of all. |
+| 150 | A call that is over its quota applies nothing. | The recorder's own addresses get quotas at two nodes at a time. |
+| 57 | `stamped_before_unix_ms` bounds the version. | Half of the deadlines are of that kind. |
+| 3, 4, 25 | Early parts, unconfirmed reads and scans that pass the store's writer change no answer. | The model. Only the stores' syncs stall, for up to 2.5 s each, with small write buffers, and many writes are at once followed by a scan. |
+
+### The runs
+
+| build | seed | cluster | calls | commits | faults | held | broken |
+|---|---|---|--:|--:|--:|--:|---|
+| 79e93931 | 1101301 | all faults | | | | | Ended by hand after 40 s, for a mistake of the check. |
+| 79e93931 | 1101303 | all faults | 96,941 | 13,037 | 54 | 87 | **143.** 145 and 149 by the check's mistakes. |
+| 1fc18a0c | 1101305 | all faults, from 0.9.0 | 220,205 | 49,536 | 110 | 92 | **72**, and through it 89 and 139. **143.** |
+| 9ebf4572 | 1101307 | fewer kinds of fault, buffers of 16 KiB | 126,014 | 21,017 | 76 | 70 | |
+| 9ebf4572 | 1101309 | five replicas at version 9, aimed at the slice | 141,788 | 27,046 | 75 | 55 | |
+
+The second to fourth runs read 960 snapshots to their end, with 1.26 million rows, and lost 70. They saw 2,326 pairs of rows go, had 8,693 calls refused for a quota, and counted over 139,000 early parts.
+
+**143: three of seven nodes were flagged as slow.** The limit counts only flagged nodes that are up, so the manual now says that. The judgement was left as it is.
+**A snapshot can have rows that an export at its time lacks,** since it goes by the horizon while that lags. Promise 13 now says so, and the contract's comment on `at_unix_ns` still does not.
+
+### What the check got wrong
+
+- It took a given `expires_unix_ms` to be kept exactly. It is rounded up, by at most 1/256 of the retention.
+- It wanted no row in a snapshot after its expiry, which promise 15 allows while the horizon lags. Only exports are now held to that.
+- It took a writer with no known version to lie below any snapshot, as it does below any export. One had been sent a second after the snapshot. Judged again, that record held 145.
+
+Nobody else has read those corrections. Four forgeries of snapshots are caught. One was missed at first, and is caught in a later snapshot. No forgery shows that 147 to 150 can fail.
+Under faults the horizon often lagged by half a minute, and no row can then go early, so 148 rests mostly on the fourth run. Lifetimes were tried only with a retention of a minute.
+Not tried: that callers take fair turns, snapshots and lifetimes through the client libraries, lifetimes in a restored cluster, `range recover`, TLS, `--long`, the two short clusters and the other scripts.
+
+### Changed tests, read by someone else
+
+| commit | verdict |
+|---|---|
+| b5a4d07b | As strict. A flip is undone only after a start has proved every seal and read every row. |
+| fb3d9d65 | As strict. The model now flushes where `replay.rs` does. |
+| c4c9b914 | **Both scripts were weaker.** Holding a `Marked` stalls its whole link, so the first cut the learner off, and two mutants survived. The second no longer ran under version 10. Both now run under both versions, and hold back the learner's request for its vote. A new story has only the leaver wait for a proof. With these, five mutants that were applied by hand are killed, three of which had survived. |
+| 163a6467 | **Weaker in two places.** The monitor "parts differ" did not see early parts, and now does; 300 seeds with tallies raised no such alarm, and no mutant has tried it. The replica that freezes as it is chosen had lost its old story, which 9c78d15e restored. The other scripts are as strict. The line's release is now bounded by the answers, which is tighter until the last three milliseconds, and allows 185 where it allowed 149 in the busiest. |
+| 456fd11d | As strict where the fault is staged. A staging that a patch has healed is dropped unchecked, about once in 50. |
+| 815e32fb | **Weaker.** After a mend it retried every refusal, even the false conviction that 0adc180d had fixed. An objection now fails it at once. |
+| 0adc180d | The test is stricter. The fix is sound by reading, since each step of upkeep looks at the bar under the seals' lock. It still has no test. |
+
 ## e134cdac, and three builds before it
 
 These builds add the last speed work. Someone who wrote none of the code made the runs, on a machine of 32 cores whose load was 60 to 250.

@@ -49,3 +49,5 @@ Three smaller things:
 
 S3, TLS, power cuts, wrong clocks, large ranges, a merge under way, and a load near the cluster's peak were not tried.
 No report had a `failed_guard`.
+
+The restore that forgot the refusal is [fixed since](recovering-lost-ranges.md). The same script then passed in two runs. In one, all 122 torn transactions were refused when they were sent again, and the other had none.

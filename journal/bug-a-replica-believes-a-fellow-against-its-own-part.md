@@ -12,7 +12,20 @@ abstained, and later found that the guard held. After a pause, it took the secon
 ruling. That ruling and its own old abstention were a quorum, and its own part was not among those that could contradict.
 So it declined too, and the two outvoted the replica that was right.
 
-**Fix.** A replica believes no lone ruling that its own part contradicts, as W2 says.
+It had abstained because the payee's range had forgotten the payment, and so could give no part. The bug is as old as W2.
 
-**Test.** The seed is among those of `some_hundred_seeds_pass_such_a_storm_with_a_forged_row`. It needs that very
-schedule, and no script has been written for it.
+**First fix, which was not enough.** A replica worked out the ruling from its own part and the other ranges' parts, and
+believed no lone ruling that differed. That cured the seed, where one unseconded part of the payee's range was at hand.
+Two scripts still made the sound replica follow the wrong one: usually it has no such part, and it may hear the ruling
+before it has evaluated its share.
+
+**Fix.** Its own part alone refutes a commit that it does not allow, and the failure of a guard of its own that it did
+not find. It abstains only once it has that part. It then waits for the third replica, and its part decides between the two.
+
+**Wrong guess.** Waiting for the part before every ruling failed a script in which an operator ends three orphans in one
+queue. A bar is therefore still believed without a part.
+
+**What remains.** A fellow's bar, or its failure of an operation, is refuted only with the other ranges' parts. A wrong
+outcome or a wrong operand can cause those. No script or seed has shown that case.
+
+**Test.** `two_parts/forgotten.rs`, with the mutants `W2-refuted-ruling` and `W2-ruling-before-part`.

@@ -362,15 +362,28 @@ pub(crate) fn ruling<'a, T: PartialEq + AsRef<Part> + 'a>(
         };
         // Each of two ranges has believed the part for which the other's word is in doubt.
         let is_shared = |ruling: &Ruling| others().flat_map(Agreement::rulings).any(|other| other == *ruling);
-        let own_here = own.filter(|(ours, ..)| ours.id.generation == one.generation);
+        let own = own.filter(|(ours, ..)| ours.id.generation == one.generation);
         // A replica that has abstained may since have found a part, and then contradicts like any other.
-        let fits_own_part =
-            |ruling: &Ruling| own_here.and_then(|(.., part)| rule_with(part)).is_none_or(|it| it == *ruling);
+        let is_credible = |ruling: &Ruling| {
+            own.is_none_or(|own| !refutes(own, ruling) && rule_with(own.2).is_none_or(|it| it == *ruling))
+        };
         (one.upheld_ruling())
             .or_else(|| one.rulings().find(is_shared))
             .or_else(|| one.seconded_ruling(&context.map, rule_with))
-            .or_else(|| one.lone_ruling(context, rule_with).filter(fits_own_part))
-            .or_else(|| one.borne_out_ruling(context, own_here?))
+            .or_else(|| one.lone_ruling(context, rule_with).filter(is_credible))
+            .or_else(|| one.borne_out_ruling(context, own?))
+    })
+}
+
+/// Whether a replica's part rules out a fellow's ruling, whatever the other ranges have found.
+fn refutes((share, first, part): Own, ruling: &Ruling) -> bool {
+    let mut committed = 0;
+    share.body.riders().skip(first).zip(part.riders()).enumerate().any(|(number, (rider, part))| {
+        let (ruling, own) = (ruling.of(number), evaluate::rule_on_rider([part].into_iter(), committed));
+        let commits = ruling == Ok(Verdict::Committed);
+        let blames_own_guard = rider.guards().any(|guard| ruling == Ok(Verdict::GuardFailed(guard.index)));
+        committed |= u64::from(commits) << number;
+        (commits || blames_own_guard) && own != ruling
     })
 }
 

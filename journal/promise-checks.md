@@ -38,10 +38,15 @@ The runs had three cores of a machine whose load was 50 to 80, and often overlap
 | 1fc18a0c | 1101305 | all faults, from 0.9.0 | 220,205 | 49,536 | 110 | 92 | **72**, and through it 89 and 139. **143.** |
 | 9ebf4572 | 1101307 | fewer kinds of fault, buffers of 16 KiB | 126,014 | 21,017 | 76 | 70 | |
 | 9ebf4572 | 1101309 | five replicas at version 9, aimed at the slice | 141,788 | 27,046 | 75 | 55 | |
+| 49e1b6e8 | 1101311 | all faults | 154,193 | 19,617 | 37 | 83 | **65** and **143.** |
+| 49e1b6e8 | 1101313 | five replicas, from 0.9.0, aimed at the slice | 140,270 | 13,027 | 39 | 57 | |
+
+Later changes, some of them to the protocol, were in no run.
 
 The second to fourth runs read 960 snapshots to their end, with 1.26 million rows, and lost 70. They saw 2,326 pairs of rows go, had 8,693 calls refused for a quota, and counted over 139,000 early parts.
 
 **143: three of seven nodes were flagged as slow.** The limit counts only flagged nodes that are up, so the manual now says that. The judgement was left as it is.
+**65: six of 500 patient writers of one key were refused as overload after 0.54 s,** though they had a minute. All were unary calls that came within 1 ms to one node, which had the usual room and answered 99 others. The cause is not known.
 **A snapshot can have rows that an export at its time lacks,** since it goes by the horizon while that lags. Promise 13 now says so, and the contract's comment on `at_unix_ns` still does not.
 
 ### What the check got wrong
@@ -65,6 +70,8 @@ Not tried: that callers take fair turns, snapshots and lifetimes through the cli
 | 456fd11d | As strict where the fault is staged. A staging that a patch has healed is dropped unchecked, about once in 50. |
 | 815e32fb | **Weaker.** After a mend it retried every refusal, even the false conviction that 0adc180d had fixed. An objection now fails it at once. |
 | 0adc180d | The test is stricter. The fix is sound by reading, since each step of upkeep looks at the bar under the seals' lock. It still has no test. |
+| 8f0c57ac, 9b9e35d1 | As strict, and stricter. |
+| d672c748 | **Weaker.** It leaves the worst storm of every such campaign without a bound. To exempt only the one seed, with a bound of its own, would be as strict. |
 
 ## e134cdac, and three builds before it
 

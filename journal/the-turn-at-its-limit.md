@@ -73,6 +73,47 @@ The ring's pieces [had been of one size](fresh-pages.md) to spare page faults. W
 
 Nearly every message looked its record up in a tree. The functions that do so had about 2.1% of all samples, and now 1.2%, which is about 1 µs. No rate could show that.
 
+## Against release 0.9.0
+
+`f5448d2f` and `f959cf09` took turns, three times, as plain release builds. The newer has all other work of its time too, such as early parts, so little of the difference is this entry's.
+`peak` and `closed-loop` had 40 million accounts and 8 s. The other rows had 4 million and 4 s, on one cluster, and `one-client` its own. Every audit that ended was clean.
+
+    scripts/benchmark --tessera BUILD --reuse --seconds 8 [--ranges 600] peak closed-loop
+    scripts/benchmark --tessera BUILD --reuse --seconds 4 --accounts 4000000 across merchant payer reads statements one-client
+
+**The host was very busy in the first three runs, which reached their time limit.** Their cores waited 2,532, 2,375 and 1,497 s for the host's, and their figures have a star. So **0.9.0 has one whole run, and the newer build two.**
+The host fell quiet during the third, probably before its rows with 600 ranges. Times are in milliseconds.
+
+| | | 0.9.0 | `f959cf09` |
+|---|---|---|---|
+| `peak` | thousands a second | 66\*, 66\*, 146 | 85\*, 150, 150 |
+| | given up | 532,828\*, 403,607\*, 0 | 346,091\*, 0, 0 |
+| | p50 | 3,326\*, 4,719\*, 39 | 2,343\*, 13.7, 13.5 |
+| | p99 | endless\*, endless\*, 440 | endless\*, 30, 27 |
+| | p99 of the moving keys | endless\*, endless\*, 457 | endless\*, 27, 26 |
+| | fast path, % | 36\*, 38\*, 67 | 64\*, 90, 91 |
+| | CPU, µs | 158\*, 156\*, 116 | 142\*, 137, 142 |
+| `closed-loop` | thousands a second | 49\*, 108\*, 149 | 62\*, 182, 195 |
+| | p99 | 159\*, 93\*, 73 | 123\*, 39, 36 |
+| | CPU, µs | 196\*, 150\*, 120 | 164\*, 114, 110 |
+| `peak`, 600 ranges | p50 | 18\*, 33 | 27, 25 |
+| | p99 | 44\*, 84 | 132, 61 |
+| | CPU, µs | 133\*, 141 | 139, 144 |
+| `closed-loop`, 600 ranges | thousands a second | 160\*, 146 | 150, 154 |
+| | CPU, µs | 124\*, 145 | 144, 141 |
+| `across`, 100,000/s | p99 | 186 | 27, 27 |
+| | CPU, µs | 182 | 205, 204 |
+| `merchant`, 50,000/s | p50; p99 | 9.2; 13.2 | 6.5, 6.5; 11.5, 11.5 |
+| `payer`, 50,000/s | p50; p99 | 7.0; 13.7 | 6.5, 6.4; 11.3, 11.2 |
+| `reads`, 500,000/s | p99 | 6.4 | 5.9, 6.0 |
+| | CPU, µs | 23 | 26, 26 |
+| `statements` | transfers' p99 | endless, with 114,748 given up | 27, 28 |
+| | statements' p99 | 4,588 | 31, 32 |
+| `one-client` | p50 | 1.06 | 1.12, 1.10 |
+
+The 440 ms are far worse than the 49 of [the last comparison](wide-ranges-measured.md), and that run's syncs were slow. Against the newer build of that comparison, the peak's p50 and p99 have not moved,
+and the closed loop has gone from 172,000 and 178,000 a second to 182,000 and 195,000, on another machine. With 600 ranges these runs cannot tell the builds apart. A read costs about 3 µs more, which we did not trace.
+
 ## What lost
 
 Each of these had one row on the second machine, unless it says otherwise. The closed loop committed 170,000 a second there, at 127 µs.

@@ -264,6 +264,40 @@ At 120 servers of four cores with one node each, the three pairs had these means
 | no attempt, which includes the time at a gatherer | 0.5, 0.5, 0.7 | 3.7, 4.8, 3.1 |
 | `core` and `peers`, µs an answer | 437, 441, 437 | 432, 426, 436 |
 
+### With early parts, and votes in the order of ids
+
+This is `peak` again, for 8 s, in the three quiet runs of [a later comparison](the-turn-at-its-limit.md#against-release-090). The run of 0.9.0 had slow syncs.
+
+| | 0.9.0 | `f959cf09` |
+|---|--:|--:|
+| **stage or wait, mean ms** | | |
+| inbox | 2.7 | 0.6, 0.6 |
+| quorum | 17.8 | 6.2, 6.0 |
+| last vote | 2.2 | 1.4, 1.2 |
+| second round | 8.4 | 0.9, 0.7 |
+| parts | 8.8 | 2.8, 2.7 |
+| answer | 1.1 | 0.6, 0.5 |
+| whole request | 41.0 | 12.5, 11.7 |
+| one turn | 1.4 | 0.9, 0.9 |
+| one hop | 3.2 | 1.6, 1.6 |
+| one sync | 6.5 | 3.3, 3.3 |
+| **threads, µs an answer** | | |
+| `lane` | 39 | 43, 46 |
+| `core` | 31 | 32, 33 |
+| `peers` | 8.9 | 12.5, 13.2 |
+| clients | 9.7 | 11.2, 11.8 |
+| `store-write` | 8.4 | 9.4, 10.1 |
+| `store-flush` | 7.1 | 6.5, 7.7 |
+| `store-load` | 5.2 | 6.6, 6.8 |
+| `journal` | 3.0 | 5.0, 4.8 |
+| **% of the cores** | | |
+| nodes, in their own code | 49 | 57, 58 |
+| nodes, in the kernel | 8 | 10, 11 |
+| idle, also for the disk | 39 | 29, 26 |
+| packets an answer | 0.12 | 0.20, 0.21 |
+
+A request waits for 13 turns, and half of its time is the first round of votes. The idle cores are [worth less than they seem](the-turn-at-its-limit.md#the-roofline).
+
 ## Wrong guesses
 
 We expected founding and the first connections to be the trouble, as on 249 servers. Founding took 1.8 s, and opening 40 million accounts 4 s. The nodes did warn of

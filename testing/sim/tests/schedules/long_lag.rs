@@ -86,7 +86,22 @@ fn a_slow_block_gets_as_much_longer_as_its_node_lags() {
 
 #[test]
 fn a_replica_that_is_behind_leaves_new_attempts_to_the_others_while_its_node_is_crowded() {
-    let (mut cluster, votes) = (behind_for(ms(3000)), Rc::new(Cell::new(0)));
+    votes_only_while_needed_or_uncrowded(behind_for(ms(3000)));
+}
+
+/// `lag-never-passive`. In a range that moves, no other reason makes it passive.
+#[test]
+fn so_does_one_whose_range_moves_while_its_node_is_crowded() {
+    let mut cluster = behind_for(ms(3000));
+    cluster.hold_messages(|parcel, message| {
+        parcel.to.0 == 4 && matches!(message, Message::Range(_, ToRange::Piece { .. }))
+    });
+    cluster.begin_move(1, 1, 1, 4);
+    votes_only_while_needed_or_uncrowded(cluster);
+}
+
+fn votes_only_while_needed_or_uncrowded(mut cluster: Script) {
+    let votes = Rc::new(Cell::new(0));
     let sum = votes.clone();
     cluster.discard(move |parcel| {
         let is_vote = |message: &Message| {

@@ -140,5 +140,10 @@ fn compact(tables: &Tables, span: &Span) -> Result<Vec<PathBuf>, Error> {
 fn remaining(tables: &Tables, mut files: Vec<PathBuf>) -> Result<Vec<PathBuf>, Error> {
     let live = BTreeSet::from_iter(tables.db.live_files()?.iter().map(|it| path_of(it, tables.db.path())));
     files.retain(|file| !live.contains(file) && file.try_exists().unwrap_or(true));
+    // If a lookup was the last to use a table, RocksDB deletes it only with its next job, and an idle store has none.
+    if files.iter().any(|file| file.starts_with(tables.db.path())) {
+        tables.db.disable_file_deletions()?;
+        tables.db.enable_file_deletions()?;
+    }
     Ok(files)
 }

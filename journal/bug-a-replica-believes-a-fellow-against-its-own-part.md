@@ -29,3 +29,10 @@ queue. A bar is therefore still believed without a part.
 outcome or a wrong operand can cause those. No script or seed has shown that case.
 
 **Test.** `two_parts/forgotten.rs`, with the mutants `W2-refuted-ruling` and `W2-ruling-before-part`.
+
+## Half of the fix was taken back
+
+A replica was also made to abstain only once it had a part. With that, `a_rolling_restart_under_load_causes_no_error` failed in half of its runs on real processes, though every script and seed passed.
+Attempts on one key waited "for a part that another range has lost" for as long as the third node was away. Why they never got their own part is not known.
+
+So that condition is gone again, and **a replica that has yet to evaluate can still believe the wrong fellow.** The two stories with a restart are expected failures. The cure must have such an attempt evaluated and weighed again, and needs a script for that stall first.

@@ -52,14 +52,14 @@ fn a_late_replica_does_not_commit_a_payment_that_its_own_part_declines() {
 
 /// An open bug. See the known issues.
 #[test]
-#[should_panic(expected = "left == right")]
+#[should_panic(expected = "replicas write differently")]
 fn nor_does_one_decline_that_is_still_loading_its_rows() {
     declines_nothing_that_is_allowed(true);
 }
 
 /// The same bug.
 #[test]
-#[should_panic(expected = "left == right")]
+#[should_panic(expected = "replicas write differently")]
 fn nor_does_one_commit_that_is_still_loading_its_rows() {
     commits_nothing_that_is_declined(true);
 }

@@ -8,7 +8,6 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[1] / "crates/protocol/src"
 LAYERS = [
-    "format",
     "evaluate",
     "context",
     "flow",

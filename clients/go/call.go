@@ -26,6 +26,8 @@ type request struct {
 	// The key whose replicas are asked, unless informants are named.
 	home       string
 	informants []*link
+	// The least and the greatest key that it writes, if any.
+	written [2]string
 	// Either an encoded TransactRequest, or a call that the stream does not carry.
 	body  []byte
 	unary func(context.Context, *grpc.ClientConn, grpc.CallOption) (any, error)
@@ -63,6 +65,8 @@ func (cluster *cluster) call(ctx context.Context, request request) (any, error) 
 	now := time.Now()
 	c := call{request: request, cluster: cluster, deadline: cluster.deadline(ctx, now), news: newSignal(), free: true}
 	defer c.withdraw()
+	cluster.calls.Add(1)
+	defer cluster.calls.Add(-1)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for {
@@ -166,6 +170,11 @@ func (c *call) sendIfDue(now time.Time) time.Duration {
 // or there may be a balancer in between, and any node can coordinate.
 func (c *call) choose() *link {
 	routing := c.cluster.routing.Load()
+	if len(c.open) == 0 && len(c.failedAt) == 0 && c.cluster.calls.Load() >= pairedCallsMin {
+		if link := routing.coordinatorOfPair(c.written); link != nil && link.standing() == trusted {
+			return link
+		}
+	}
 	var best *link
 	consider := func(links []*link) (anyInReach bool) {
 		for _, link := range links {

@@ -1,6 +1,6 @@
 // Package tessera is the Go client of Tessera, a strictly serializable key-value store.
 //
-// A transaction goes to a replica of its home key. If that node is silent, broken or refuses, it goes
+// A transaction goes to a replica of one of its keys. If that node is silent, broken or refuses, it goes
 // to another under the same id, so it still runs at most once. An error says whether it may have run:
 // see [UnknownError]. That holds for a call whose context ends too, since that stops nothing which
 // has been sent.

@@ -30,6 +30,8 @@ type cluster struct {
 	certs   *certificates
 	pace    *pace
 	routing atomic.Pointer[routing]
+	// How many are open.
+	calls atomic.Int64
 	// The one that was asked for, or else found to be the nearest. Only the follower of the map uses it.
 	region string
 	// It lasts until the client is closed, and names the cluster in every call that is made under it.

@@ -14,6 +14,10 @@ const (
 	linksPerBalancer = 3
 	// How many nodes of the map are tried besides the seeds, when any node will do.
 	informantsMax = 4
+	// With more, the transactions of one pair of ranges seldom come close enough to share an attempt.
+	pairedRangesMax = 32
+	// With fewer calls open, each keeps to its home: it needs no other connection, and a busy payer keeps one coordinator.
+	pairedCallsMin = 8
 )
 
 // lot picks the informants, so that each process keeps to a few nodes, and not all to the same.
@@ -67,12 +71,28 @@ func newRouting(told *pb.RoutingResponse, seeds []string, linkTo func(linkName) 
 	return r
 }
 
-func (r *routing) replicasOf(key string) []*link {
+func (r *routing) replicasOf(key string) []*link { return r.replicas[r.rangeOf(key)] }
+
+func (r *routing) rangeOf(key string) int {
 	index, isStart := slices.BinarySearch(r.starts, key)
 	if !isStart {
 		index = max(0, index-1)
 	}
-	return r.replicas[index]
+	return index
+}
+
+// coordinatorOfPair returns the node at which all clients' writes to these two ranges meet, whichever is their home,
+// and so share attempts. The keys must be in order. It returns nil if they are in one range.
+func (r *routing) coordinatorOfPair(ends [2]string) *link {
+	if len(r.starts) > pairedRangesMax {
+		return nil
+	}
+	low, high := r.rangeOf(ends[0]), r.rangeOf(ends[1])
+	chosen := [2]int{low, high}[(low+high)%2]
+	if low == high || len(r.replicas[chosen]) == 0 {
+		return nil
+	}
+	return r.replicas[chosen][0]
 }
 
 // someNodes returns a few from all over the map.

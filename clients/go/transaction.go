@@ -33,6 +33,8 @@ type Transaction struct {
 	// The first key that is written, or else the first that is read.
 	home                      string
 	reads, writes, hasPremise bool
+	// The least and the greatest key that is written.
+	written [2]string
 }
 
 // NewTransaction returns an empty transaction.
@@ -163,8 +165,9 @@ func (t *Transaction) guard(key string, test field) *Transaction {
 
 func (t *Transaction) write(kind protowire.Number, key string, rest ...field) *Transaction {
 	if !t.writes {
-		t.home, t.writes = key, true
+		t.home, t.writes, t.written = key, true, [2]string{key, key}
 	}
+	t.written = [2]string{min(t.written[0], key), max(t.written[1], key)}
 	return t.operation(kind, key, rest...)
 }
 
@@ -189,7 +192,7 @@ func (t *Transaction) claim() []byte {
 
 // seal makes the bytes that every sending of one call carries.
 func (t *Transaction) seal() (request, error) {
-	sealed := request{id: t.id, inDoubt: t.id != nil, home: t.home, body: t.steps, reads: t.reads}
+	sealed := request{id: t.id, inDoubt: t.id != nil, home: t.home, written: t.written, body: t.steps, reads: t.reads}
 	if t.id == nil && t.writes {
 		sealed.id = new(NewID(t.home))
 	} else if t.id != nil && !t.writes && !t.hasPremise {

@@ -23,7 +23,7 @@ ROWS = {}
 SMALL = {"ranges": 8, "accounts": 100_000}
 EVEN = {"skew": "uniform", "cross_range": 0}
 COPY_RATE = 5000
-# More nodes gain nothing, and more clients are refused. See journal/cheaper-riders.md.
+# More nodes gain nothing, and more clients are refused. See journal/decisions/cheaper-riders.md.
 CORES_PER_BUSY_RANGE, CLIENTS_PER_BUSY_NODE = 5, 455
 # Too short for a checkpoint.
 SHORT_LIFE_SECONDS = 1.5
@@ -31,11 +31,11 @@ SHORT_LIFE_SECONDS = 1.5
 FAILURE_SECONDS = 0.5
 # Added to each write and sync.
 SLOW_DISK_MS = 40
-FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 30
+FILL_ROW_BYTES, FILL_MB_PER_SECOND = 20_000, 60
 # A little more than a transfer and an account leave on three replicas, and how much of the free disk they may fill.
 KEPT_TRANSFER_BYTES, KEPT_ACCOUNT_BYTES, DISK_SHARE = 1500, 100, 0.7
-# A node's quota is so many times what it keeps.
-QUOTA_RATIO, QUOTA_BYTES_MIN = 2, 1 << 30
+# With compaction, a node needs so many times what it keeps. It refuses growth at about 70% of its quota, which is therefore larger.
+ROOM_RATIO, QUOTA_RATIO, QUOTA_BYTES_MIN = 2, 3, 1 << 30
 
 
 def row(function):
@@ -95,12 +95,12 @@ def long_run(clusters: Clusters, options: Namespace, rate: int | None) -> dict[s
     """statements for ten times --seconds, with ledger rows kept for twice that and a retention of three times"""
     seconds, keep_for, retention = (times * options.seconds for times in (10, 2, 3))
     room = DISK_SHARE * shutil.disk_usage(tempfile.gettempdir()).free - KEPT_ACCOUNT_BYTES * options.accounts
-    # The quota makes the buffers small, so that compaction is in balance within the run.
-    quota_per_rate = QUOTA_RATIO * KEPT_TRANSFER_BYTES * (keep_for + retention)
-    rate = rate or min(options.peak, int(room / quota_per_rate))
+    kept_per_rate = KEPT_TRANSFER_BYTES * (keep_for + retention)
+    rate = rate or min(options.peak, int(room / (ROOM_RATIO * kept_per_rate)))
     if rate < 100:
         raise Failure("the disk is too full; set TMPDIR to a folder with more room")
-    all_bytes = rate * quota_per_rate + KEPT_ACCOUNT_BYTES * options.accounts
+    # The quota makes the buffers small, so that compaction is in balance within the run.
+    all_bytes = QUOTA_RATIO * rate * kept_per_rate + KEPT_ACCOUNT_BYTES * options.accounts
     quota = max(QUOTA_BYTES_MIN, all_bytes // (options.nodes or USUAL_NODES))
     cluster = clusters.get(arguments=(f"--retention={retention}s", "--", f"--disk-quota={quota}"))
     statements = min(1000, rate // 10)
@@ -262,13 +262,13 @@ def long_outage(clusters, options, rate):
 
 
 def fill(cluster, wanted_mb):
-    """Adds ledger rows of random bytes, and returns how many megabytes they are."""
+    """Adds ledger rows of random bytes, and returns how many megabytes they are. What a slow disk refuses is made up for."""
     transfer_mb, filled_mb = 2 * FILL_ROW_BYTES / 1e6, 0
     while filled_mb < 0.98 * wanted_mb:
         seconds = math.ceil((wanted_mb - filled_mb) / FILL_MB_PER_SECOND)
         rate = math.ceil((wanted_mb - filled_mb) / transfer_mb / seconds)
         figures = Load(cluster, rate=rate, seconds=seconds, warmup=0, row_bytes=FILL_ROW_BYTES, **EVEN).figures()
-        if "failed" in figures or figures["errors"]:
+        if "failed" in figures or not figures["per_s"]:
             raise Failure(f"the range could not be filled: {figures | {'series': None}}")
         filled_mb += figures["per_s"] * seconds * transfer_mb
     return round(filled_mb)

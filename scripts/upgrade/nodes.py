@@ -29,6 +29,8 @@ class Cluster:
         self.command = command
         self.ports = {f"n{number + 1}": first_port + 3 * number for number in range(size)}
         self.flags: list[str] = []
+        # Of the nodes that need their own.
+        self.environments: dict[str, dict[str, str]] = {}
         self._anchors = anchors
         self._nodes: dict[str, subprocess.Popen[str]] = {}
         self._commands: list[subprocess.Popen[str]] = []
@@ -38,8 +40,13 @@ class Cluster:
         line = f"serve --name {name} --data-dir {name} --listen 127.0.0.1:{self.ports[name]} --join {seeds}"
         words = [str(binary), *line.split(), "--anchors", self._anchors, *self.flags, *self._certs(name)]
         with open(self.folder / f"{name}.log", "a") as log:
-            self._nodes[name] = subprocess.Popen(words, cwd=self.folder, stderr=log, text=True)
+            self._nodes[name] = subprocess.Popen(
+                words, cwd=self.folder, env=self.environments.get(name), stderr=log, text=True
+            )
         return self._nodes[name]
+
+    def send(self, name: str, number: signal.Signals) -> None:
+        self._nodes[name].send_signal(number)
 
     def stop(self, name: str) -> None:
         self._nodes[name].terminate()

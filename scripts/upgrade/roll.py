@@ -70,8 +70,8 @@ def check_refusals(cluster: Cluster, old: Path) -> None:
         sys.exit("the older release has joined")
 
 
-def check_logs(cluster: Cluster) -> None:
-    for name in NAMES:
+def check_logs(cluster: Cluster, names: list[str] = NAMES) -> None:
+    for name in names:
         for sign in [
             "panicked",
             "cannot be trusted",

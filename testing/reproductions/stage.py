@@ -132,6 +132,8 @@ class Stage:
         ]
         log = self._logs / "-".join([Path(story.script).stem, *words])
         scratch = tempfile.mkdtemp(prefix="story-")
+        # Some nodes run as another user.
+        os.chmod(scratch, 0o711)
         # A script takes its settings from the environment, so it inherits none by accident.
         environment = (
             self._tools | {"TMPDIR": scratch, "HOME": scratch} | settings_of(story.script) | variables

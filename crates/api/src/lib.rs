@@ -30,4 +30,4 @@ pub use self::hints::Hints;
 pub use self::mark::{mark_if_refusal, trusted_code};
 pub use self::reply::{InBatch, OutcomeResponse, TaggedResponse, TransactResponse, status_of_failure};
 pub use self::request::{Invalid, checked_key};
-pub use self::text::escape;
+pub use self::text::{escape, push_escaped};

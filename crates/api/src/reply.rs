@@ -1,6 +1,6 @@
 //! Replies on their way out. A failure's code tells the client whether anything can have happened.
 
-use tessera_model::{Answer, Failure, Key, OperationResult, Outcome, Row, Verdict};
+use tessera_model::{Answer, Failure, OperationResult, Outcome, PageRow, Verdict};
 use tonic::{Code, Status};
 
 use crate::encode::{Encode, Sink};
@@ -109,15 +109,16 @@ impl Encode for Answer {
 
 impl Encode for OperationResult {
     fn encode(&self, to: &mut impl Sink) {
-        self.entries.iter().for_each(|entry| to.message(1, entry));
+        self.entries.views().for_each(|entry| to.message(1, &entry));
         to.number(2, self.more);
     }
 }
 
 /// As a [`pb::Entry`].
-impl Encode for (Key, Row) {
+impl Encode for PageRow<'_> {
+    #[inline]
     fn encode(&self, to: &mut impl Sink) {
-        let (key, Row { value, version, expiry }) = self;
+        let Self { key, value, version, expiry } = self;
         to.bytes(1, key);
         to.bytes(2, value);
         to.bytes(3, &version.to_bytes());

@@ -29,7 +29,7 @@ pub struct Options {
     pub variables: Vec<(String, String)>,
     /// Without keys, get them from the cloud's metadata or token service. That spares handing out keys, but is off so that
     /// a forgotten key sends no request to an address that nobody named. Turn it on where machines have roles
-    /// (`journal/archive-library.md`).
+    /// (`journal/decisions/archive-library.md`).
     pub uses_machine_role: bool,
     /// Whether a node could load this value from an outcome's cell. No other is written or read.
     pub is_outcome: fn(&[u8]) -> bool,

@@ -1,7 +1,7 @@
 //! A thread that has had to wait for a core has also kept others waiting, and makes up for that by a rest.
 //!
 //! On idle cores it never rests. Unlike a low priority, this ends at once when the work becomes urgent, and never holds a thread
-//! back while it has a lock. `journal/yielding-cores.md` has the measurements.
+//! back while it has a lock. `journal/decisions/yielding-cores.md` has the measurements.
 
 use std::cell::{Cell, OnceCell};
 use std::fs::File;

@@ -1,6 +1,6 @@
 //! A slice's writes, in two buffers that the next slice can use again.
 //!
-//! A tick has megabytes of them. In memory of their own, nearly half of the time went into fresh pages (`journal/shipping.md`).
+//! A tick has megabytes of them. In memory of their own, nearly half of the time went into fresh pages (`journal/decisions/shipping.md`).
 
 use std::ops::Range;
 

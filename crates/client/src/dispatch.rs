@@ -46,6 +46,8 @@ const BATCH_BYTES: usize = 256 << 10;
 const USUAL_REQUEST_BYTES: usize = 512;
 /// A rejected call waits this long for its other sendings, since until they answer it is in doubt.
 const LAST_REJECTIONS: Duration = Duration::from_secs(1);
+/// With fewer calls open, each keeps to its home: it needs no other connection, and a busy payer keeps one coordinator.
+const PAIRED_CALLS_MIN: usize = 8;
 const IDLE: Duration = Duration::from_secs(60);
 
 /// What a client has done beyond sending each request once.
@@ -109,7 +111,9 @@ impl Dispatcher {
             return;
         }
         let id = self.calls.insert(call);
-        if let Some(link) = self.links.choose(range, |_| false, None) {
+        let written = self.calls[id].request.body.written().filter(|_| self.calls.len() >= PAIRED_CALLS_MIN);
+        let of_pair = written.and_then(|ends| self.links.of_pair(ends));
+        if let Some(link) = of_pair.or_else(|| self.links.choose(range, |_| false, None)) {
             self.send(id, link);
         }
     }

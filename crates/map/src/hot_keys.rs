@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{Key, NodeId, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Health, Map, Member, Refusal};
+use crate::{Health, Map, Member, Range, Refusal};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HotKey {
@@ -39,6 +39,13 @@ impl Map {
     #[inline]
     pub fn gatherers_of(&self, key: &[u8]) -> u8 {
         self.hot_keys().iter().find(|hot| *hot.key == *key).map_or(0, |hot| hot.gatherers)
+    }
+
+    /// Of the node's ranges that have a hot key, the one whose key has most gatherers.
+    pub fn hottest_range_of(&self, node: NodeId) -> Option<&Range> {
+        let ranges = self.hot_keys().iter().map(|hot| (hot.gatherers, &**self.range_of(&hot.key)));
+        let held = ranges.filter(|(_, range)| range.holders().contains(&node));
+        held.max_by_key(|&(gatherers, _)| gatherers).map(|(_, range)| range)
     }
 
     /// The nodes that may gather for this one, in the order in which the hot keys take them. They lie in its region, and

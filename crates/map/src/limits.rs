@@ -3,7 +3,7 @@
 //! An attempt belongs to one range, so the fewer ranges a node has, the more transactions share the cost of each attempt.
 //! But nodes are evened out, and repaired, only by whole ranges. So unless an operator has set a limit, it follows the
 //! cluster: ranges are split until there are half of [`Autopilot::ranges_per_node_min`] for each node, and merged down to
-//! all of it. In between nothing is done. `journal/wide-ranges.md` has the reasons.
+//! all of it. In between nothing is done. `journal/decisions/wide-ranges.md` has the reasons.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,7 @@
 //! The order in which clients ask each range's replicas.
 //!
 //! Requests that meet at one coordinator share attempts, and get their timestamps in order. So the order depends on the
-//! map and the client's region alone, and every node gives the same. See `journal/preferred-coordinators.md`.
+//! map and the client's region alone, and every node gives the same. See `journal/decisions/preferred-coordinators.md`.
 
 use std::cmp::Reverse;
 

@@ -73,7 +73,7 @@ pub(crate) struct V8 {
     pub since: Epoch,
     /// A write within one range is answered only when two replicas have found the same, as one over several always is.
     /// One wrong replica can then confirm no payment that the others decline. It costs those writes a round trip unless
-    /// a forecast seconds them (W4), and nothing measurable at the peak (`journal/two-parts.md`).
+    /// a forecast seconds them (W4), and nothing measurable at the peak (`journal/decisions/two-parts.md`).
     pub verify_all_writes: bool,
     pub archive: Option<Arc<ArchiveSetting>>,
 }

@@ -1,6 +1,7 @@
 //! The vocabulary that clients and nodes share: names, times, keys and transactions.
 
 pub mod codec;
+mod entries;
 mod id;
 mod key;
 mod lifetime;
@@ -10,6 +11,7 @@ mod transaction;
 mod view;
 pub mod warm;
 
+pub use entries::*;
 pub use id::*;
 pub use key::*;
 pub use lifetime::*;

@@ -37,7 +37,7 @@ fn warm_lines(start: *const u8, bytes: usize) {
 #[cfg(target_arch = "x86_64")]
 #[expect(
     unsafe_code,
-    reason = "it saves a quarter of the store's writer's time; see journal/store-writer.md"
+    reason = "it saves a quarter of the store's writer's time; see journal/decisions/store-writer.md"
 )]
 #[inline]
 fn prefetch(line: *const u8) {

@@ -1,6 +1,6 @@
 //! Threads that sleep until they are lent a function, for as long as their caller is busy.
 //!
-//! Rayon's threads yield their core dozens of times before each sleep, which is costly on a crowded machine (`journal/serial-part.md`).
+//! Rayon's threads yield their core dozens of times before each sleep, which is costly on a crowded machine (`journal/decisions/serial-part.md`).
 #![expect(unsafe_code, reason = "a lasting thread can borrow nothing from a stack without it")]
 
 use std::fmt;

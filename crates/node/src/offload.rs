@@ -2,10 +2,10 @@
 //!
 //! A node answers soonest, and with the least CPU, when one thread reads its packets, runs the turn
 //! and writes the replies. But that thread is also the node's limit. Connections are a fifth of its work in a
-//! small cluster, and can be several cores' worth on a hot node with hundreds of peers (journal/socket-threads.md).
+//! small cluster, and can be several cores' worth on a hot node with hundreds of peers (journal/decisions/socket-threads.md).
 //!
 //! Only the time on a core counts. Turns are also long where threads wait for one, and another thread then adds
-//! wake-ups and gains no core (journal/crowded-nodes.md).
+//! wake-ups and gains no core (journal/decisions/crowded-nodes.md).
 
 use std::time::{Duration, Instant};
 

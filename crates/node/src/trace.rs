@@ -1,4 +1,4 @@
-//! Where the time of requests goes. `journal/tracing.md` has the reasons and the costs.
+//! Where the time of requests goes. `journal/decisions/tracing.md` has the reasons and the costs.
 //!
 //! Nothing is sent for it. A coordinator keeps the `timelines` of its requests, and the `slowest` of those that have ended.
 //! Every node keeps its own long `waits`. Whoever asks about a request joins the two, by the attempt and by the time.

@@ -72,7 +72,7 @@ async fn open(store: &Store, request: pb::OpenSnapshotRequest) -> Result<pb::Ope
         prefixes = store.caller.readable_prefixes();
     }
     check_prefixes(&prefixes)?;
-    let id = uuid::Uuid::now_v7().as_u128();
+    let SnapshotId(id) = SnapshotId::new(store.caller.origin().name(), uuid::Uuid::now_v7().as_u128());
     let name = Name { id, ends_unix_ms: unix_ms() + lifetime.as_millis() as u64, prefixes };
     admit(store, &name.spans())?;
     let mut unclaimed = Unclaimed { node: &store.node, id: SnapshotId(id), spans: Some(name.spans()) };

@@ -1,4 +1,4 @@
-//! Which callers, keys and spans have lately been asked for most. `journal/top.md` has the reasons, costs and errors.
+//! Which callers, keys and spans have lately been asked for most. `journal/decisions/top.md` has the reasons, costs and errors.
 //!
 //! Each period begins by counting every request, and halves its sample whenever it has counted so many keys. So a quiet node is
 //! exact, and a busy one spends a random number on most requests. A request's chance grows with its size, every scan is counted,
@@ -14,7 +14,7 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use tessera_api::pb::{TopRequest, TopResponse, Usage};
 use tessera_api::top::{ENTRIES_MAX, UNIT_BYTES, merge};
-use tessera_model::{Action, Answer, Key, OperationResult, Reply, Row};
+use tessera_model::{Action, Answer, OperationResult, Reply};
 use tessera_node::Origin;
 use tessera_protocol::Body;
 
@@ -205,5 +205,5 @@ impl Period {
 }
 
 fn bytes_of(result: &OperationResult) -> usize {
-    result.entries.iter().map(|(key, row): &(Key, Row)| key.len() + row.value.len()).sum()
+    result.entries.totals().bytes
 }

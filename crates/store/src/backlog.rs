@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_budget::{DiskBudget, Work};
-use tessera_protocol::disk::BlockId;
+use tessera_format::disk::BlockId;
 
 use crate::checksum;
 

@@ -7,7 +7,7 @@
 use std::io;
 use std::path::Path;
 
-use tessera_protocol::disk::Headroom;
+use tessera_format::disk::Headroom;
 
 use crate::rows::Rows;
 use crate::{Error, Options, Space, Store, bytes_under};
@@ -20,7 +20,7 @@ const EXHAUSTED_PARTS: u64 = 16;
 const RESUME_PARTS: u64 = 8;
 /// The change log makes way while less than one part in this many is left beyond the reserve, down to as much.
 const LOG_PARTS: u64 = 2;
-/// A backlog of so many times the tables costs a straggler about as much as a copy does (`journal/a-backlog-that-fits.md`).
+/// A backlog of so many times the tables costs a straggler about as much as a copy does (`journal/decisions/a-backlog-that-fits.md`).
 const BACKLOG_PER_TABLE_BYTE: u64 = 3;
 
 pub struct Measurement {

@@ -14,7 +14,7 @@ pub struct Options {
     /// Rows of over 4 KiB, and those of a transaction beyond its first KiB, count four times.
     pub write_buffer_bytes: usize,
     /// Level 0 gathers up to a dozen times this, and as much again is set aside for its compaction. The more it gathers, the less
-    /// often each row is rewritten (`journal/large-stores.md`). It counts as one to two buffers.
+    /// often each row is rewritten (`journal/decisions/large-stores.md`). It counts as one to two buffers.
     pub level_unit_bytes: u64,
     /// For flushes and compactions together; at least two are used.
     pub background_threads: usize,

@@ -9,8 +9,8 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions};
+use tessera_format::disk::BlockId;
 use tessera_model::Span;
-use tessera_protocol::disk::BlockId;
 
 use crate::cell::Family;
 use crate::damage::WRITE_PREFIX;

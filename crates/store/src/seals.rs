@@ -13,7 +13,7 @@
 //! - **Expiry.** Outcomes, and values with lifetimes, have a sum for each period. Compaction drops only those that the stored seals no longer count.
 //! - **Repairs,** which change only rows that they record as lost. A stretch with such a hole is neither proved nor seeded.
 //!
-//! `journal/seals-in-the-store.md` has the reasons.
+//! `journal/decisions/seals-in-the-store.md` has the reasons.
 //!
 //! ```text
 //! sums       what one seal holds
@@ -42,8 +42,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use tessera_format::disk::{StoreEdit, Write, Writes};
 use tessera_model::{Position, Span, Timestamp};
-use tessera_protocol::disk::{StoreEdit, Write, Writes};
 
 use self::file::Stored;
 pub use self::file::is_file_of_seals;

@@ -5,8 +5,8 @@ use std::{fs, thread};
 
 use tempfile::TempDir;
 use tessera_budget::Work;
+use tessera_format::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, CopyId, Key, Position, Span, Value, Version};
-use tessera_protocol::disk::{BulkWork, Completion, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store, bytes_under};
 
 const ROW_BYTES: usize = 64 << 10;

@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::time::Duration;
 
+use tessera_format::backup::{Mark, Order};
+use tessera_format::disk::{Completion, Headroom, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::{
     Cell, Epoch, JournalHash, Key, Position, RequestId, Span, Timestamp, Uuid, Value, Version,
 };
-use tessera_protocol::backup::{Mark, Order};
-use tessera_protocol::disk::{Completion, Headroom, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Quota, Store};
 
 const MIB: u64 = 1 << 20;

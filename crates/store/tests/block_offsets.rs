@@ -9,8 +9,8 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
+use tessera_format::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::*;
-use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store};
 use xxhash_rust::xxh3::xxh3_64;
 

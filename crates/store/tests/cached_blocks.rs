@@ -10,10 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::thread;
 
-use tessera_model::*;
-use tessera_protocol::disk::{
+use tessera_format::disk::{
     Completion, Met, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
+use tessera_model::*;
 use tessera_store::{Options, Quota, Store};
 
 const KEY: &[u8] = b"the first key";

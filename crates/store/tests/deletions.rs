@@ -3,8 +3,8 @@
 use std::time::Duration;
 use std::{fs, thread};
 
+use tessera_format::disk::{StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, Key, Position, Value, Version};
-use tessera_protocol::disk::{StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store};
 
 #[test]

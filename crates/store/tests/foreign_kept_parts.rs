@@ -8,9 +8,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
+use tessera_format::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_format::trust::incarnation::Author;
 use tessera_model::{Cell, ClusterId, IncarnationId, JournalHash, Key, Position, Value, Version};
-use tessera_protocol::Author;
-use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Error, Options, Store, repair};
 use xxhash_rust::xxh3::xxh3_64;
 

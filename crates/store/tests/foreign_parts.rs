@@ -7,11 +7,11 @@ mod seals;
 use std::fs;
 
 use tempfile::TempDir;
+use tessera_format::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_format::trust::incarnation::Author;
 use tessera_model::{
     Cell, ClusterId, CopyId, IncarnationId, JournalHash, Key, Position, Span, Value, Version,
 };
-use tessera_protocol::Author;
-use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Error, Options, Store, repair};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -8,11 +8,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tessera_model::*;
-use tessera_protocol::disk::{
+use tessera_format::disk::{
     Completion, Met, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Write, Writes,
 };
-use tessera_protocol::snapshot::{PinId, PinRead, Selection};
+use tessera_format::snapshot::{PinId, PinRead, Selection};
+use tessera_model::*;
 use tessera_store::{Options, Scans, Store};
 
 const FOR_GOOD: u64 = 0;

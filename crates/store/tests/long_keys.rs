@@ -1,7 +1,7 @@
 //! The tables' indexes stay in memory, and so must be small beside the data, whatever its keys are.
 
+use tessera_format::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, Key, Position, RequestId, Uuid, Value, Version};
-use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Store, bytes_under};
 
 const ROWS: u32 = 6000;

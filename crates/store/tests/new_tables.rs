@@ -13,10 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use tempfile::TempDir;
-use tessera_model::*;
-use tessera_protocol::disk::{
+use tessera_format::disk::{
     BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
+use tessera_model::*;
 use tessera_store::{Error, Options, Store, repair};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -5,8 +5,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
+use tessera_format::disk::StoreBatch;
 use tessera_model::{JournalHash, Position};
-use tessera_protocol::disk::StoreBatch;
 use tessera_store::{Error, Options, Origin, Store, repair};
 
 const LAST: u64 = 3;

@@ -6,9 +6,9 @@ mod seals;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tessera_format::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_format::trust::incarnation::Author;
 use tessera_model::*;
-use tessera_protocol::Author;
-use tessera_protocol::disk::{BulkWork, Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Origin, Store, keep_unnamed_tables, repair};
 
 const AUTHOR: Author =

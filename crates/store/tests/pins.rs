@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 
 use fastrand::Rng;
+use tessera_format::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
+use tessera_format::snapshot::{PinId, PinRead, Selection};
 use tessera_model::{Age, Cell, Key, Span, Value, Version};
-use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
-use tessera_protocol::snapshot::{PinId, PinRead, Selection};
 use tessera_store::{Options, Store};
 
 fn write(store: &Store, rows: impl IntoIterator<Item = (Key, Option<Value>)>) {

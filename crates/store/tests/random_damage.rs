@@ -11,11 +11,11 @@ use std::{env, fs};
 
 use fastrand::Rng;
 use tempfile::TempDir;
-use tessera_model::*;
-use tessera_protocol::Author;
-use tessera_protocol::disk::{
+use tessera_format::disk::{
     BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
+use tessera_format::trust::incarnation::Author;
+use tessera_model::*;
 use tessera_store::{Error, Options, Scans, Store, repair};
 
 const AUTHOR: Author =

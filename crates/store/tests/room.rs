@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tessera_format::disk::{BulkWork, Completion, Headroom, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, CopyId, Key, Position, Span, Value, Version};
-use tessera_protocol::disk::{BulkWork, Completion, Headroom, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Quota, Store};
 
 const MIB: u64 = 1 << 20;

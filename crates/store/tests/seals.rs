@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use rocksdb::DB;
 use tempfile::TempDir;
+use tessera_format::disk::{BulkWork, Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::*;
-use tessera_protocol::disk::{BulkWork, Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, SealCounts, Store, repair};
 
 use crate::seals::{assert_all_hold, prove, prove_all};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use tessera_format::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, Key, Position, RequestId, Span, Uuid, Value, Version};
-use tessera_protocol::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
 use tessera_store::{Options, Scans, Store};
 
 /// Short and long keys alternate, since they are kept apart.

@@ -30,6 +30,9 @@ pub enum Command {
     ///
     /// Each node must accept the URL (`serve --archives`), and takes its keys from its own AWS_* variables. A folder must
     /// be one that all nodes share. Returns once the archive can restore the present moment.
+    ///
+    /// With another URL than the running backup's, it first waits and refuses as `backup stop` does. The new archive begins
+    /// with all rows, so the times until it has those cannot be restored.
     #[command(
         after_help = "Examples:\n  tessera backup start --to s3://backups/ledger\n  tessera backup start --to file:///mnt/archive"
     )]
@@ -64,6 +67,9 @@ pub enum Command {
     ///
     /// Checks every checksum, that the writes leave no gap, that objects agree where they overlap, and that each base
     /// follows from the one before. Fails on any problem. Needs no cluster.
+    ///
+    /// A gap is a problem, and so is a range that has stopped shipping while others have later writes. It can run while the
+    /// archive is written or pruned.
     #[command(after_help = "Example:\n  tessera backup verify --from s3://backups/ledger")]
     Verify {
         /// Skip what a run that was stopped had found sound. Its progress lines give this
@@ -76,6 +82,9 @@ pub enum Command {
     ///
     /// Deletes only behind a base that follows from the one before it, and never the newest time that can be restored.
     /// It can run while the cluster writes, and can be stopped and run again. Needs no cluster.
+    ///
+    /// --keep counts from the archive's newest time, so a wrong clock cannot make it delete more. It leaves alone what is
+    /// not the archive's, such as a file server's snapshots.
     #[command(after_help = "Example:\n  tessera backup prune --from s3://backups/ledger --keep 7d")]
     Prune {
         /// Every time within this long before now can still be restored

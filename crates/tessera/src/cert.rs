@@ -22,6 +22,8 @@ pub const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 ///
 /// Each holder gets a folder DIR/NAME, which is all that it needs: copy it to the holder's machine, and
 /// name it with --certs. The same command renews it, and a running process takes up the new files.
+///
+/// A renewal keeps the files' owner, group and permissions, if it runs as root or as their owner.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -73,6 +75,15 @@ enum Command {
     /// Have a running cluster refuse all certificates with a client's name, on open connections too
     ///
     /// A later certificate with that name is refused as well. An admin cannot revoke their own name.
+    ///
+    /// That includes the key of a node that has never joined this cluster. A refused connection ends after a second, so a
+    /// client can still take up a new name.
+    ///
+    /// Each node keeps the list in the file REVOKED. After a start it asks a majority of the system range who was revoked
+    /// meanwhile, and after two seconds that of any range will do. A change of the map waits up to six seconds for that,
+    /// and is then refused. An admin's other actions wait one second and then go on, since repairs must work without a
+    /// majority. An empty node learns the list from the archive that it is told to restore, and refuses one that has lost
+    /// it.
     #[command(after_help = "Example:\n  tessera cert revoke wallet --certs certs/alice")]
     Revoke(revoke::Args),
     /// List the names that a running cluster has revoked

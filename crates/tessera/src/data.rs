@@ -14,6 +14,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tessera_api::limits::SCAN_ENTRIES_MAX;
+use tessera_api::push_escaped;
 use tessera_client::{
     Cause, Client, ClusterId, Entry, Error, Options, Receipt, RequestId, Scan, Transaction, Verdict, Version,
     format_cluster,
@@ -319,5 +320,13 @@ fn entry_json(entry: &Entry) -> Value {
 }
 
 fn entry_text(entry: &Entry) -> String {
-    format!("{}\t{}", escape(&entry.key), escape(&entry.value))
+    let mut text = String::new();
+    push_entry(&mut text, entry);
+    text
+}
+
+fn push_entry(text: &mut String, entry: &Entry) {
+    push_escaped(text, &entry.key);
+    text.push('\t');
+    push_escaped(text, &entry.value);
 }

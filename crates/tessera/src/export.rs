@@ -23,6 +23,10 @@ use crate::output::{count, escape, note, unescape};
 /// Each row is a line {"key", "value", "version"}, in key order. Keys and values are base64. No transaction is half in it.
 /// The other lines have no "key": a header, the outcomes that an import needs, and a trailer that proves the export whole.
 /// Needs no cluster. Temporary files take about as much as was written since the last base.
+///
+/// Export a large archive in several prefixes side by side, each to its own file, and check each exit code. To resume a
+/// printed export, drop what follows its last whole row. Then append an export with the same time and prefix, and that
+/// row's key as --after.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -53,7 +57,7 @@ struct Wanted {
     #[arg(value_parser = |text: &str| BASE64_STANDARD.decode(text).map(Bytes::from))]
     after: Option<Bytes>,
     /// Read no outcomes, which is faster. A cluster that is restored from an import of it takes no write until an hour after its time
-    // Off by default for that hour's sake. Turn it on for rows that no cluster will import. See journal/outcomes-in-imports.md.
+    // Off by default for that hour's sake. Turn it on for rows that no cluster will import. See journal/decisions/outcomes-in-imports.md.
     #[arg(long)]
     no_outcomes: bool,
 }

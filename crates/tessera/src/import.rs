@@ -26,6 +26,10 @@ use crate::restore::expiry::{FORCE, unused_from};
 /// The lines may come in any order, and may leave out the version. A file with an export's header must have all of that
 /// export. Nothing is written until all lines have been checked.
 /// An import that is run again skips what it had stored. Temporary files take up to twice as much as the rows.
+///
+/// With --from-cluster it reads the rows twice, and stores nothing if a row has changed or a node was sent a write. Nodes
+/// of releases before 0.9 cannot tell writes from reads, so there stop the readers too, or add --force. Reading the revoked
+/// and removed names needs the system range's majority. If that is lost for good, add --force.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

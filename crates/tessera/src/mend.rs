@@ -6,6 +6,7 @@ mod plan;
 mod replica;
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use serde_json::json;
 use tessera_model::RangeId;
 
@@ -52,11 +53,13 @@ pub async fn run(cluster: &Cluster, Options { id, apply, force }: Options, commo
     }
 
     note(listing);
-    for plan in plans.iter().filter(|plan| plan.mends_anything()) {
+    // Side by side, since the range may go on once one replica is mended, which outdates the others' plans.
+    let mends = plans.iter().filter(|plan| plan.mends_anything()).map(|plan| async move {
         plan.apply(force).await?;
         exit::note_change();
-        plan.read_back().await?;
-    }
+        plan.read_back().await
+    });
+    join_all(mends).await.into_iter().collect::<Result<()>>()?;
     let (rows, is_whole) = (plans.iter().map(Plan::row_count).sum(), plans.iter().all(Plan::mends_all));
     common.print(
         json!({"range": id, "mended": is_whole, "replicas": report["replicas"]}),

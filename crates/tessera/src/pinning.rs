@@ -1,7 +1,7 @@
 //! Setting cores apart for protocol threads.
 //!
 //! A protocol thread that has a core to itself keeps that core's cache. That raised a closed loop's rate by about a tenth, and
-//! gained nothing below the limit (journal/pinning.md). It is off by default: two threads that are pinned to one core each run at
+//! gained nothing below the limit (journal/decisions/pinning.md). It is off by default: two threads that are pinned to one core each run at
 //! half speed, and a process cannot see what other containers or clusters have pinned. Turn it on if the protocol thread is
 //! nearly always busy, on a machine that runs nothing else.
 

@@ -21,6 +21,8 @@ pub enum Command {
     ///
     /// Each node counts by itself, so a caller that spreads its requests over three nodes gets three times as much.
     /// A request over the quota applies nothing. It is refused with RESOURCE_EXHAUSTED, and clients send it again.
+    ///
+    /// A caller may save up a second's worth. The metric `tessera_answers_total` counts these refusals as `over_quota`.
     #[command(after_help = "Example:\n  tessera quota set reports --requests 200 --rows 50000")]
     Set {
         #[command(flatten)]

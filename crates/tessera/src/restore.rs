@@ -41,7 +41,7 @@ pub struct Args {
     /// Take writes at once, though the archive may lack the outcomes of ids that are still ahead of the clock
     ///
     /// Such an id then runs again if its client resends it.
-    // Off by default, since it can pay twice. See journal/outcomes-in-imports.md.
+    // Off by default, since it can pay twice. See journal/decisions/outcomes-in-imports.md.
     #[arg(long, requires = "restore")]
     force: bool,
     #[command(flatten)]

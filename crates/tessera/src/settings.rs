@@ -20,6 +20,10 @@ const PASSES_THROUGH_FOUR: &str = "until `tessera upgrade finalize`, each range 
                                    outlast the loss of a zone meanwhile";
 
 /// Show the cluster's settings, or change them while it runs
+///
+/// With `auto` limits, the autopilot splits no range under 256 MiB just to have enough of them, and splits for load only
+/// above 10,000 transactions a second. If either limit is a number, it splits exactly there, and merges only below an
+/// eighth of it. A node with no processor time to spare merges slowly, and is balanced only by giving ranges away.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  tessera settings\n  tessera settings --copy-rate 64MiB\n  tessera settings --balance paused"

@@ -30,6 +30,11 @@ type Answers = BTreeMap<String, Result<TopResponse, Status>>;
 /// The figures are estimates for the last five to ten seconds, and include requests that were refused as overload. A
 /// caller is the name in a certificate, or without TLS an IP address. Rows are the keys that requests name and those that
 /// scans return, and bytes are those of the keys and values.
+///
+/// FROM is one of a caller's busier connections, whose process `ss -tp` finds on that machine. Scans that run towards the
+/// same key share a line. A busy node counts every scan, but only a sample of the other requests, so a key or caller with a
+/// hundredth of them is usually right to within a tenth. Nodes that do not answer within two seconds are named and left
+/// out.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

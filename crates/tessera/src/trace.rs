@@ -25,6 +25,23 @@ use crate::output::{note, some_of};
 const KEPT: &str = "a node keeps the slowest recent requests that took it longer than its --trace-after";
 
 /// List the slowest recent requests, or say where the time of one went, by stage and node
+///
+/// Each node keeps, in memory, the slowest requests that took longer than its --trace-after. Traces show keys, so the
+/// command needs an admin's or a node's certificate.
+///
+/// A stage says what the request waited for. `inbox` is the protocol thread and room on the node, and `line` is room at its
+/// ranges and keys. `no_attempt` is a read of one key, an earlier call with its id, or a refusal. `earlier_attempts` came
+/// to nothing. `quorum` is a majority's votes, which take a round trip and a sync, and `last_vote` is the others.
+/// `second_round` follows a conflict or a missing vote. `parts` is the evaluation by two replicas of each range, after any
+/// queue at its keys. `answer` is the making of the answer.
+///
+/// The trace then lists when each replica's answer came: a `vote`, a `later_vote` for a higher timestamp, a refusal (`busy`
+/// or `too_late`), `accepted`, a `part`, an `abstention`, news of a `recovery`, or a scan's `confirmation`.
+///
+/// Last come each node's longest waits at that time. A long `sync` points to the disk. A long `turn`, `sending`, `socket`
+/// or `lag` points to a busy protocol thread, and `gathering` is its rest between turns. What a `hop` has beyond those was
+/// spent in the network, or waiting for a core. After the commit, a replica may wait for a key's `queue`, for `rows` from
+/// the disk, or for `witnesses`, the notices of its fellow replicas.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -1,7 +1,8 @@
 //! Judges snapshots. Each must be the *cut* at its time: what the transactions with earlier timestamps leave, and no others.
 //!
 //! That time must lie above all that was answered before the snapshot was asked for, and below all that was sent after it was
-//! opened. A writer whose version nobody was told may lie on either side, but on the same one in all its groups.
+//! opened, as far as that touches its keys. A writer whose version nobody was told may lie on either side, but on the same one
+//! in all its groups.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tessera_model::{Key, Operation, Row, Span, Timestamp, Verdict};
+use tessera_model::{Guard, Key, Operation, Row, Span, Timestamp, Transaction, Verdict};
 
 use crate::group::{Group, Groups};
 use crate::outcome::Run;
@@ -23,6 +24,8 @@ pub struct Snapshot {
     pub start: Duration,
     pub end: Duration,
     pub at: Timestamp,
+    /// The keys for which it was opened. Other ranges never hear of its time.
+    pub spans: Vec<Span>,
     pub pages: Vec<Page>,
 }
 
@@ -76,7 +79,10 @@ pub(crate) fn check(
     let known = BTreeSet::from_iter(groups.all.iter().flat_map(Group::keys).chain(adds.keys().copied()));
     for (number, snapshot) in snapshots.iter().enumerate() {
         let judge = Judge { number, snapshot };
-        runs.iter().chain(audited).try_for_each(|run| judge.check_time(run))?;
+        runs.iter()
+            .chain(audited)
+            .filter(|run| judge.is_touched_by(run))
+            .try_for_each(|run| judge.check_time(run))?;
         snapshot.pages.iter().try_for_each(|page| judge.check_keys(page, &known))?;
         judge.check_groups(runs, groups)?;
         adds.iter().try_for_each(|(key, adds)| judge.check_balance(key, adds))?;
@@ -110,6 +116,16 @@ impl Judge<'_> {
         let by_real_time =
             (run.end_time() < start).then_some(true).or((run.start.time > end).then_some(false));
         run.version.map(|version| version.at < at).or(by_real_time)
+    }
+
+    fn is_touched_by(&self, &Run { transaction, .. }: &Run) -> bool {
+        let Transaction { guards, operations, .. } = transaction;
+        self.snapshot.spans.iter().any(|span| {
+            let scans = |it: &Operation| matches!(it, Operation::Scan(scan) if scan.span.overlaps(span));
+            let mut keys =
+                guards.iter().filter_map(Guard::key).chain(operations.iter().filter_map(Operation::key));
+            keys.any(|key| span.contains(key)) || operations.iter().any(scans)
+        })
     }
 
     fn check_time(&self, run: &Run) -> Result<(), Anomaly> {

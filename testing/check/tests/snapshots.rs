@@ -16,7 +16,8 @@ fn call(
     entries: Vec<Vec<(Key, Row)>>,
 ) -> Call {
     let outcome = Outcome { verdict: Verdict::Committed, epoch: Epoch(1), version };
-    let results = entries.into_iter().map(|entries| OperationResult { entries, more: false }).collect();
+    let results =
+        entries.into_iter().map(|entries| OperationResult { entries: entries.into(), more: false }).collect();
     let [start, end] = [start, start + 10].map(Duration::from_millis);
     Call {
         node: 1,
@@ -47,6 +48,10 @@ fn rows(text: &str) -> Vec<(Key, Row)> {
 
 /// The lists x and y are written at 20, 40 and 60, and so are two balances. The snapshot is opened from 35 to 55.
 fn judge(at: u64, seen: &str, is_versioned: bool) -> Option<Kind> {
+    judge_within(Span::data(), at, seen, is_versioned)
+}
+
+fn judge_within(span: Span, at: u64, seen: &str, is_versioned: bool) -> Option<Kind> {
     let mut calls = vec![];
     for time in [20, 40, 60] {
         let append = |list| Operation::Append(Key::new(list), Value::new(format!("{time},")));
@@ -60,9 +65,9 @@ fn judge(at: u64, seen: &str, is_versioned: bool) -> Option<Kind> {
     };
     calls.push(call(100, gets, None, vec![rows("x=20,40,60,@60"), rows("y=20,40,60,@60")]));
     let pages =
-        vec![Page { span: Span::data(), suffix: Key::default(), reverse: false, entries: rows(seen) }];
+        vec![Page { span: span.clone(), suffix: Key::default(), reverse: false, entries: rows(seen) }];
     let [start, end] = [35, 55].map(Duration::from_millis);
-    let snapshots = vec![Snapshot { start, end, at: Timestamp(at), pages }];
+    let snapshots = vec![Snapshot { start, end, at: Timestamp(at), spans: vec![span], pages }];
     check(&History { calls, snapshots }).err().map(|anomaly| anomaly.kind)
 }
 
@@ -79,6 +84,14 @@ fn a_write_that_overlaps_the_opening_lies_on_the_side_that_its_version_says() {
 fn a_time_before_an_earlier_answer_or_after_a_later_request() {
     assert_eq!(judge(20, "", true), Some(Kind::StaleRead));
     assert_eq!(judge(62, "$a=3@61 $b=-3@61 x=20,40,60,@60 y=20,40,60,@60", true), Some(Kind::FutureRead));
+}
+
+#[test]
+fn the_time_of_a_snapshot_of_some_keys_orders_just_the_transactions_that_touch_one() {
+    let [touched, untouched] = ["x", "z"].map(|key| Span::only(&Key::new(key)));
+    assert_eq!(judge_within(touched.clone(), 20, "", true), Some(Kind::StaleRead));
+    assert_eq!(judge_within(touched, 62, "x=20,40,60,@60", true), Some(Kind::FutureRead));
+    assert_eq!([20, 62].map(|at| judge_within(untouched.clone(), at, "", true)), [None; 2]);
 }
 
 #[test]

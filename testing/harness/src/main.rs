@@ -20,6 +20,7 @@ mod deck;
 mod fleet;
 mod folders;
 mod keys;
+mod logs;
 mod machine;
 mod nemesis;
 mod network;
@@ -95,6 +96,11 @@ enum Command {
         #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
         addr: Vec<String>,
     },
+    /// Compare all that the change logs of running nodes vouch for, until interrupted
+    Logs {
+        #[arg(required = true)]
+        data_folders: Vec<PathBuf>,
+    },
 }
 
 #[tokio::main]
@@ -135,6 +141,7 @@ async fn run(Args { command, seed, dir }: Args) -> Result<()> {
             let campaign = Campaign { options: &campaign, cluster, folder, seed };
             supervise(cluster, None, folder, campaign.without_faults()).await?;
         }
+        Command::Logs { data_folders } => logs::compare(&data_folders, folder).await?,
     }
     say!("every promise was kept");
     Ok(fs::remove_dir_all(folder)?)

@@ -48,6 +48,7 @@ impl Clients {
                 start,
                 end: self.elapsed(),
                 at: Timestamp(opened.at_unix_ns),
+                spans: vec![Span::data()],
                 pages: vec![],
             });
             history.snapshots.len() - 1
@@ -85,7 +86,7 @@ impl Clients {
             let rest = rest.map(|rest| Span::from(Key::new(rest.start)..Key::new(rest.end)));
             let rest = rest.unwrap_or_else(|| Span::from(span.end.clone()..span.end.clone()));
             let covered = span.without(&rest).next().expect("a page makes progress");
-            let entries = wire::result(&pb::OperationResult { entries, more: false }).entries;
+            let entries = wire::result(&pb::OperationResult { entries, more: false }).entries.to_vec();
             let page = Page { span: covered, suffix: Key::new(suffix), reverse, entries };
             self.record(|history| history.snapshots[number].pages.push(page));
             span = rest;

@@ -7,7 +7,7 @@ fault model (docs/promises.md). So every time since the backup began can still b
 
 What happens: all history before the newest base is deleted for good, with exit code 0. `prune` in
 crates/tessera/src/backup/upkeep.rs counts back from its own clock, though the archive shows that the newest write is eight days
-older than that. journal/ticks.md names this as open, and no document does.
+older than that. journal/decisions/ticks.md names this as open, and no document does.
 
 A fix: count back from the earlier of the clock and the archive's newest time. CONTROL=1 has the right clock.
 """

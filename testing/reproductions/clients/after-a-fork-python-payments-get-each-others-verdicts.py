@@ -16,21 +16,20 @@ that connection's socket in the child, and the worker's first own socket gets th
 to one socket with the same stream numbers, and an answer does not name its request. Setting
 `grpc.use_local_subchannel_pool` keeps a new client from the inherited connections.
 
-It shows with grpcio 1.73.1, the oldest that the package allows, and up to 1.78.2, but not with 1.80.1 or 1.86.1. So run it
-with a Python that has the oldest. CONTROL=1 has the parent make no client.
+It shows with grpcio 1.73.1, the oldest that the package allows, and up to 1.78.2, but not with 1.80.1 or 1.86.1. So the service
+runs on the test tools' Python that has the oldest. CONTROL=1 has the parent make no client.
 """
 
 import collections
 import importlib.metadata
 import json
 import subprocess
-import sys
 
-import grpc
-
-from scene import CONTROL, Cluster, Proxy, end
+from scene import CONTROL, Cluster, Proxy, end, repo
 from tessera import Client, RequestId
 
+PYTHON = repo() / "target/tools/python-oldest/bin/python"
+GRPC = subprocess.check_output([PYTHON, "-c", "import grpc; print(grpc.__version__)"], text=True).strip()
 SERVICE = """
 import contextlib, json, os, signal, sys, threading, time
 from tessera import Client, Error, RequestId, Transaction
@@ -69,14 +68,14 @@ for home in homes.values():
     judge.put(f"{home}/full", "1000")
 for proxy in proxies:
     proxy.delay = 0.006
+refused = 0
 for turn in range(36):
     parent, worker = proxies[turn % 3].address, proxies[(turn + 1) % 3].address
     first, second = ["full", "empty"][:: -1 if turn % 2 else 1]
     words = ["" if CONTROL else parent, worker, f"{homes[parent]}/{first}", f"{homes[worker]}/{second}"]
-    told += map(
-        json.loads,
-        subprocess.run([sys.executable, "-c", SERVICE, *words], capture_output=True).stdout.splitlines(),
-    )
+    service = subprocess.run([PYTHON, "-c", SERVICE, *words], capture_output=True)
+    told += map(json.loads, service.stdout.splitlines())
+    refused += b"this process was forked from a client's" in service.stderr
 for payer, uuid, verdict in told:
     if (truth := judge.outcome(RequestId(payer, uuid)).verdict.name) != verdict:
         wrong[
@@ -85,10 +84,12 @@ for payer, uuid, verdict in told:
 for story, count in wrong.items():
     print(f"{count} times, {story}")
 if wrong:
-    end(1, f"with grpcio {grpc.__version__}, {wrong.total()} of {len(told)} payments got another's verdict")
-if not CONTROL and f"grpcio>={grpc.__version__}" not in importlib.metadata.requires("tessera-kv"):
+    end(1, f"with grpcio {GRPC}, {wrong.total()} of {len(told)} payments got another's verdict")
+if not CONTROL and f"grpcio>={GRPC}" not in importlib.metadata.requires("tessera-kv"):
     end(
         2,
-        f"nothing went wrong with grpcio {grpc.__version__}, which is not the oldest that the package allows",
+        f"nothing went wrong with grpcio {GRPC}, which is not the oldest that the package allows",
     )
-end(0, f"all {len(told)} verdicts were the payments' own")
+if not told and refused < 36:
+    end(2, f"no worker paid, and only {refused} were refused a client")
+end(0, f"all {len(told)} verdicts were the payments' own, and {refused} workers were refused a client")

@@ -4,7 +4,7 @@ under a saved id while the nodes are frozen, so the alarm interrupts the functio
 its own deadline, and then raises `Unknown` in place of the handler's exception.
 
 What must happen: a handler's exception ends the call, as it does without a saved id
-(journal/bug-an-alarm-makes-read-then-write-decline-a-payment-that-it-has-made.md).
+(journal/bugs/an-alarm-makes-read-then-write-decline-a-payment-that-it-has-made.md).
 
 Cause: `Tries._instead_of` (clients/python/src/tessera/_tries.py) skips `_confirm` for an interrupted read, but still
 calls `_settle`. That waits for the cluster, and its error or its replay takes the exception's place.

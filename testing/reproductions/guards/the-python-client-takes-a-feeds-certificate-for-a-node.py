@@ -4,7 +4,7 @@ While that node is down, a stand-in with the feed's certificate listens on its p
 payments, and believes its COMMITTED, although the cluster has never seen them.
 
 Promises 49 and 84: a certificate can do only what its role allows, and `feed` may only serve the change feed. "Clients
-take only a node's certificate from a server" (journal/feed-server.md). Promise 1 falls with them.
+take only a node's certificate from a server" (journal/decisions/feed-server.md). Promise 1 falls with them.
 
 Cause: `Link._dial` in clients/python/src/tessera/_link.py checks the authority and the host, but not the role (OU).
 Rust (`Tls::connect`), Go (`requireRole`) and Java (`hasRole`) check it. `Feed` in _feed.py lacks the check too.

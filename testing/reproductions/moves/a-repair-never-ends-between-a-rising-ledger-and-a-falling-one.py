@@ -3,7 +3,7 @@
 under keys that fall with time, as in a list with the newest first. One replica dies, and the autopilot replaces it by a node
 that is 20 ms away. No row is wrong.
 
-What must happen: the repair ends, or is turned back. A copy converges under writes (docs/protocol.md, Epochs and moves), and
+What must happen: the repair ends, or is turned back. A copy converges under writes (docs/internals, Epochs and moves), and
 "appends cannot outrun" a comparison (W3).
 
 What happens: the copy is installed within seconds, and the learner keeps up. But it gets no vote for as long as the writers

@@ -3,7 +3,7 @@
 three nodes then run, and no disk is old.
 
 What must happen: the range goes on. It waits for `tessera node trust --rebooted` instead, since n2 cannot tell that
-the former disk of n1 has not run on another machine. That is the price of journal/bug-one-address-two-machines.md.
+the former disk of n1 has not run on another machine. That is the price of journal/bugs/one-address-two-machines.md.
 
     HOW=kill    the control: n2 is only killed
 """

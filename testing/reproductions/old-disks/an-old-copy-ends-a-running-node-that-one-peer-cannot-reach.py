@@ -2,7 +2,7 @@
 """In a cluster of five, the one link between n1 and n5 is broken. n5 runs and commits, and three peers hear it. Somebody starts
 an old copy of n5's folder on another machine, as in a drill of restores.
 
-What must happen: "A copy therefore cannot displace a running node" (docs/recovery.md), and a snapshot costs only that disk
+What must happen: "A copy therefore cannot displace a running node" (docs/internals), and a snapshot costs only that disk
 (docs/promises.md, P8). So the copy is refused, and n5 runs on.
 
 What happens: n1 finds the copy old, so that sets its disk aside and applies as an empty n5. n1 last heard n5 at the copy's

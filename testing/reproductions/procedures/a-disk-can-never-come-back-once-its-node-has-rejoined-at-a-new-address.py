@@ -6,7 +6,7 @@
 # started on it sets it aside, and offers no label by which to take it back. The range never serves again, although only one
 # of its three disks was lost. At the same address, the same steps bring the range back.
 #
-# Promise 15 (docs/recovery.md, R16 and R18): nothing automatic gives up a disk that a range needs, and a disk that was given up
+# Promise 15 (docs/internals, R16 and R18): nothing automatic gives up a disk that a range needs, and a disk that was given up
 # can come back while its member holds a range. Only `disown --force` and a removal end that right. Promise 1.
 #
 # Cause: `Draft::join` (crates/map/src/change/members.rs) keeps the right of a former self only if its peer address is the

@@ -7,7 +7,7 @@ What must happen: what cannot be done in time is refused, and nothing piles up (
 every value can be read again.
 
 What happens: over 1,100 of them end as unknown, and no key can be read a minute later. With four ranges, nearly all of
-it is refused (journal/bug-a-burst-of-appends-locks-its-keys.md). The time depends on the machine, since each node is busy.
+it is refused (journal/bugs/a-burst-of-appends-locks-its-keys.md). The time depends on the machine, since each node is busy.
 
 Cause: both bounds in crates/protocol/src/flow/admission/appends.rs are for one range. Each range votes for 64 attempts without
 knowing their sizes (`UNFINISHED_FEW`), and for 64 MiB beside them. So a node with a few dozen ranges still owes gigabytes.

@@ -2,7 +2,7 @@
 """A range of 20 MB is moved to a node whose link carries 12 Mbit/s towards it, with a queue of 50 ms. That is enough to copy
 it in 14 s. Twenty small payments a second go on meanwhile. All nodes are up, and all settings are the defaults.
 
-What must happen: the range moves. A copy converges unless the writers outrun it (docs/protocol.md, Epochs and moves).
+What must happen: the range moves. A copy converges unless the writers outrun it (docs/internals, Epochs and moves).
 "A copy ends as long as any source can read" (crates/protocol/src/replica/catch_up/source.rs).
 
 What happens: the copy is given up and begun again every few seconds, and the link stays full. That goes on for minutes, or

@@ -4,7 +4,7 @@ Then a second node is killed. Two replicas of every range are up and hear each o
 answers anything until its replay has ended, and transfers are given up.
 
 Cause: W7. A replica that is replaying does not abstain, since it will soon be a second witness, and so the current replica's part
-is not believed alone. The wait is the rest of the replay, for all keys. journal/a-second-failure.md has the ways out.
+is not believed alone. The wait is the rest of the replay, for all keys. journal/decisions/a-second-failure.md has the ways out.
 
 Control: with CONTROL=1 the second node is killed only once the first is ready.
 

@@ -4,9 +4,6 @@ accounts with a hundred readers. Nobody has set a quota.
 
 What must happen: the transfers' p99 at most doubles, and every page is answered.
 
-What happens: the pages are paced, but each still delays the transfers that meet it by about 10 ms. So on a quiet machine the
-p99 can triple. Without the pacing it rises thirty times.
-
 Runs with and without the readers take turns, and their medians count. If those without differ threefold, there is no verdict.
 """
 

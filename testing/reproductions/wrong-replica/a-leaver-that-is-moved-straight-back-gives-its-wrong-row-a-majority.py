@@ -4,7 +4,7 @@
 # changing; wait for that to end"), so the operator's script repeats it until it is taken. Then Alice overdraws her account.
 #
 # What must happen: the overdraft is declined. One wrong replica makes no money, and while all replicas are up a move gives a
-# wrong row no second vote (docs/promises.md, 12; docs/protocol.md, W3).
+# wrong row no second vote (docs/promises.md, 12; docs/internals, W3).
 #
 # Cause: `Amender::draft` may put `Change::Settled`, which ends the first move, and the second `Change::Move` into one epoch,
 # and `Draft::begin_move` (map/src/change/ranges.rs) allows that. W is then a holder in both epochs, so `Replicas::follow_map`

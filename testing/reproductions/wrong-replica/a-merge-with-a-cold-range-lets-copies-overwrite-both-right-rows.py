@@ -4,7 +4,7 @@ stopped just before n3 starts again. During each absence the range is merged wit
 since the balance was. No disk is lost. When all three nodes are up again, the payer sends five times what it has.
 
 What must happen: the overdraft is not confirmed. "A copy changes no value that its receiver had resolved"
-(docs/protocol.md, W10), and one wrong replica makes no money (docs/promises.md, 12).
+(docs/internals, W10), and one wrong replica makes no money (docs/promises.md, 12).
 
 What happens: both copies overwrite the right balance. All voters then agree, so the marks end, and the overdraft commits.
 

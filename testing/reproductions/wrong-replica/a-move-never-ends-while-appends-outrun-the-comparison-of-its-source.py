@@ -4,7 +4,7 @@ under keys that rise with time. An operator raises the number of replicas to fiv
 
 What must happen: the first new replica gets its vote, or its move is turned back. "Streaming a range while it takes 5,000
 writes per second may never converge unless catch-up is bounded" (the brief). A copy converges under writes, and if the
-writers outrun it, the move is turned back (docs/protocol.md, Epochs and moves).
+writers outrun it, the move is turned back (docs/internals, Epochs and moves).
 
 What happens: the copy is installed within seconds, and the learner keeps up with the writers. But the move stays at its
 first step for as long as they write, and is never turned back. A split of the range is refused meanwhile.

@@ -4,7 +4,7 @@ wrong row with valid checksums: the balance and version from before the payment,
 disk. (One range would do. There are eight since a copy's source is drawn at random.)
 
 What must happen: the debit stays, or the range halts. One wrong replica makes no money (docs/promises.md, 12), and old rows
-count only "if both parties have read those versions" (docs/protocol.md, W9).
+count only "if both parties have read those versions" (docs/internals, W9).
 
 What happens: where n3 has copied n1, n2 is outvoted although it alone is right. All replicas then have the balance from
 before the confirmed payment, the payee keeps the money, and `tessera check` finds nothing.

@@ -4,7 +4,7 @@ up throughout. A transaction on other keys is in doubt for 50 s, since another r
 raises the number of replicas to five. (One range would do. There are seven since a copy's source is drawn at random.)
 
 What must happen: "While all replicas are up, a learner that has copied one which stays has it compared before voting"
-(docs/protocol.md, W3), so one wrong replica makes no money (docs/promises.md, promise 12). No wrong row gets a second vote.
+(docs/internals, W3), so one wrong replica makes no money (docs/promises.md, promise 12). No wrong row gets a second vote.
 
 What happens: a page cannot be compared while it has a key in doubt, and after 30 s the learner votes without that
 (`vetting_patience` in `Vetting::next`, crates/protocol/src/replica/catch_up/vetting.rs). Two replicas then second each other.

@@ -3,7 +3,7 @@
 write that also reads that row. n5 and n6 are killed while their results are on the way, and start again at once.
 
 What must happen: the answer has the row, or the call ends as unknown. With one wrong replica "no answer is wrong"
-(docs/promises.md, Fault model), and "a write returns only values that two replicas have sent" (docs/protocol.md, W8).
+(docs/promises.md, Fault model), and "a write returns only values that two replicas have sent" (docs/internals, W8).
 
 What happens: the write commits, and says that the row does not exist.
 

@@ -3,7 +3,7 @@
 balance, which holds, and scans five rows in another range. (There are six such balances, since each is mended once it is used.)
 
 What must happen: the scan lists the five rows. With one wrong replica "no answer is wrong" (docs/promises.md, Fault model
-and 12; docs/protocol.md, W8).
+and 12; docs/internals, W8).
 
 What happens: the answer is COMMITTED, with no rows and without `more`. No replica has ever had that span empty.
 

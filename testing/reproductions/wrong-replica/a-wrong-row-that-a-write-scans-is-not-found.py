@@ -3,7 +3,7 @@
 coordinates, each scan the balance and put another key.
 
 What must happen: the row "is found within seconds of a write that reads it exactly" (docs/promises.md, Fault model), since
-"every difference becomes a dispute" (docs/protocol.md, W9).
+"every difference becomes a dispute" (docs/internals, W9).
 
 What happens: the answers are right, since the coordinator sees that the pages differ, and waits for the third. But it tells
 nobody, and the row stays until the weekly comparison. With the third replica down, each such write ends as unknown.

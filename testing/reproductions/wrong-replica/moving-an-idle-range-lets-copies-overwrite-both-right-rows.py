@@ -5,7 +5,7 @@ again. During each absence the range is split. Nothing is merged, and no disk is
 sends five times what it has.
 
 What must happen: the overdraft is not confirmed. A learner that copies its leaver "takes over that one's standing"
-(docs/protocol.md, W5), a copy changes no value that its receiver had resolved (W10), and one wrong replica makes no money
+(docs/internals, W5), a copy changes no value that its receiver had resolved (W10), and one wrong replica makes no money
 (docs/promises.md, 12).
 
 What happens: both copies overwrite the right balance. All voters then agree, so the marks end, and the overdraft commits.

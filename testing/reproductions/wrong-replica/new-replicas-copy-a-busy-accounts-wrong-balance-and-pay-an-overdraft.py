@@ -5,7 +5,7 @@ raises the number of replicas to five. Then each merchant tries to pay out five 
 (One range would do. There are ten since a copy's source is drawn at random.)
 
 What must happen: "While all replicas are up, a learner that has copied one which stays has it compared before voting"
-(docs/protocol.md, W3), and one wrong replica makes no money (docs/promises.md, 12). So no wrong row gets a second vote, and all
+(docs/internals, W3), and one wrong replica makes no money (docs/promises.md, 12). So no wrong row gets a second vote, and all
 overdrafts are declined.
 
 What happens: the replicas refuse every comparison of a merchant's page as overload, because some add to it has always been passed

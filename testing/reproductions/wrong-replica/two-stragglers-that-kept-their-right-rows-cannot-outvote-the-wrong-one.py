@@ -4,7 +4,7 @@ stopped just before n3 starts again. During each absence the range is split. The
 and n2 and n3 have each kept the right balance as their own.
 
 What must happen: n1 is outvoted, and the range goes on. The receiver of a copy "keeps those rows, and remains their
-witness" (docs/protocol.md, W10), and a range halts only if "no third can settle it" (docs/promises.md, 12).
+witness" (docs/internals, W10), and a range halts only if "no third can settle it" (docs/promises.md, 12).
 
 What happens: the range halts, and refuses all its keys until an operator chooses.
 

@@ -21,6 +21,14 @@ fn a_merchant_that_is_offered_twice_its_limit_levels_off() {
 }
 
 #[test]
+fn a_payer_that_fills_its_coordinator_gets_gatherers_in_a_small_cluster() {
+    let report = run(
+        "--nodes 24 --ranges 72 --hot payer --cross 0.5 --rate 8000 --resend --duration 4000 --warm-up 3000",
+    );
+    assert!(report.totals[0].p50_ms < 105.0 && report.gatherers.len() == 1, "{report}");
+}
+
+#[test]
 fn a_merchant_whose_replicas_have_time_gets_no_gatherers() {
     let report = run("--nodes 48 --ranges 48 --hot merchant --rate 800 --duration 2000");
     assert_eq!(report.forwarded, 0, "{report}");

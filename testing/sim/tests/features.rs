@@ -44,8 +44,8 @@ fn each_pair_of_features_meets_as_often_as_chance_has_it_in_every_kind_of_storm(
         let excluded: &[Feature] = match aim.suite {
             // With either of these, no promise covers a wrong row in a storm that spares nobody.
             _ if aim.harsh_wrong_rows => &[Feature::UnverifiedWrites, Feature::Upgrade],
-            // A recovery needs the newest version, and ends the ledger against which snapshots are held.
-            Some(Suite::LostRanges) => &[Feature::Upgrade, Feature::Snapshots],
+            // A recovery needs the newest version.
+            Some(Suite::LostRanges) => &[Feature::Upgrade],
             _ => &[],
         };
         for pair in pairs().filter(|pair| !pair.iter().any(|it| excluded.contains(it))) {

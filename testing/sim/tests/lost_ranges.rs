@@ -17,5 +17,5 @@ fn every_transaction_is_whole_absent_or_listed_as_torn() {
     }
     assert!(breaches.is_empty(), "{} seeds fail: {breaches:#?}", breaches.len());
     assert!(counts["recovered"] > seeds / 2, "{counts:?}");
-    assert!(["settled", "dropped"].iter().all(|name| counts[name] > 0), "{counts:?}");
+    assert!(["settled", "dropped", "pages-judged"].iter().all(|name| counts[name] > 0), "{counts:?}");
 }

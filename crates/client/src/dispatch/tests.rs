@@ -122,7 +122,12 @@ impl World {
                 let has_id = key != TROUBLED || !self.doomed_are_reads;
                 let home = if has_id { key } else { "key" };
                 self.dispatcher.submit(Request {
-                    body: Body { bytes: [home, key].concat().into(), home: 0..home.len(), has_reads: false },
+                    body: Body {
+                        bytes: [home, key].concat().into(),
+                        home: 0..home.len(),
+                        written: None,
+                        has_reads: false,
+                    },
                     has_id,
                     deadline,
                     reply,
@@ -194,6 +199,27 @@ impl Node {
 #[test]
 fn a_healthy_range_has_one_coordinator() {
     assert_eq!(World::new([PROMPT; 3]).run(1000, 10), [10_000, 0, 0]);
+}
+
+#[test]
+fn a_busy_client_sends_both_directions_of_a_pair_to_one_node_while_that_is_trusted() {
+    let mut world = World::new([PROMPT; 3]);
+    let pay_both_ways = |world: &mut World, times| {
+        for [payer, payee] in [[TROUBLED, "key"], ["key", TROUBLED]].repeat(times) {
+            let body = crate::Transaction::new().add(payer, -1).add(payee, 1).seal().unwrap().body;
+            let (reply, answer) = oneshot::channel();
+            let deadline = world.dispatcher.now + Duration::from_millis(TIMEOUT_MS.into());
+            world.dispatcher.submit(Request { body, has_id: true, deadline, reply });
+            world.open.push((world.ms, answer));
+        }
+        world.run(1000, 0)
+    };
+    assert_eq!(pay_both_ways(&mut world, 1), [1, 0, 1]);
+    assert_eq!(pay_both_ways(&mut world, 50), [96, 0, 4]);
+    world.nodes[0].conduct = Conduct::Frozen;
+    assert_eq!(pay_both_ways(&mut world, 50), [96, 50, 50]);
+    assert_eq!(pay_both_ways(&mut world, 50), [0, 50, 50]);
+    assert!(world.longest_wait_ms() < 1000);
 }
 
 #[test]
@@ -489,7 +515,8 @@ fn a_name_that_stays_silent_is_dialled_again() {
 fn wait_for_another_node(request_bytes: usize, has_reads: bool, trickles: bool) -> u32 {
     let mut world = World::new([Conduct::Frozen, PROMPT, PROMPT]);
     let (reply, mut answer) = oneshot::channel();
-    let body = Body { bytes: [b"key", &vec![0; request_bytes][..]].concat(), home: 0..3, has_reads };
+    let body =
+        Body { bytes: [b"key", &vec![0; request_bytes][..]].concat(), home: 0..3, written: None, has_reads };
     let deadline = world.start + Duration::from_secs(10);
     world.dispatcher.submit(Request { body, has_id: true, deadline, reply });
     while answer.try_recv().is_err() {

@@ -107,7 +107,8 @@ fn scanned_rows_count_as_loaded_ones_do() {
     let inbox = Inbox::new(&Limits::default());
     inbox.open();
     let row = Row::new(Value::new(vec![0; 1000]), Version::default());
-    let page = tessera_protocol::disk::Page { rows: vec![(tessera_model::Key::new("key"), row)], next: None };
+    let page =
+        tessera_protocol::disk::Page { rows: vec![(tessera_model::Key::new("key"), row)].into(), next: None };
     inbox.complete_read(Completion::Scanned(ReadId(0), vec![page]));
     assert_eq!(inbox.state.lock().queues.loaded_bytes, 1003);
 }

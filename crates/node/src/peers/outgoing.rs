@@ -24,7 +24,7 @@ use crate::Meter;
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
 /// A peer that was given up as silent has missed messages anyway, and catches up by cheaper means than old ones. So on its
-/// return it gets only those of this last while, which include a probe (journal/fewer-segments.md).
+/// return it gets only those of this last while, which include a probe (journal/decisions/fewer-segments.md).
 const FRESH: Duration = Duration::from_millis(250);
 /// One write takes no more messages once it has this much, so that the rest can still be dropped.
 const WRITE_BYTES: usize = 1 << 20;

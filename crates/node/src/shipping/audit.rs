@@ -36,7 +36,9 @@ pub(super) fn keep(link: &Link) {
             owed::learn_debts(link);
             let took = began.elapsed();
             let cost = took.min(COST_OF_A_BYTE_MAX.mul_f64((archive.read_bytes() - read_before) as f64));
-            least_rest = took.max(cost * REST_FACTOR);
+            // One that could not reach the archive has spent its time on retries, and its alarm stands until the next.
+            let was_cut_off = matches!(result, Err(Error::Unreachable { .. }));
+            least_rest = if was_cut_off { took } else { took.max(cost * REST_FACTOR) };
             link.note(Job::Audit, result.map_err(ShippingError::Unrestorable));
             ended = Instant::now();
         }

@@ -1,4 +1,4 @@
-//! Keeps shipping from taking cores that transactions need. `journal/yielding-cores.md` has the measurements.
+//! Keeps shipping from taking cores that transactions need. `journal/decisions/yielding-cores.md` has the measurements.
 //!
 //! A thread that has had to wait for a core has also kept others waiting, so it then rests many times as long. On idle cores it
 //! never rests. A low priority would promise it no progress, and would not spare a container's quota.

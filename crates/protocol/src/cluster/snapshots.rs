@@ -7,6 +7,9 @@
 //! - `overlay` gathers the writes that belong to the cut, but came after the pin;
 //! - `pages` has the store read a pin, at the pace of the budgets;
 //! - `reading` asks two replicas for a page, and compares them (V4).
+//!
+//! In the overlay a tally counts with its delta, since its sum may have a later one. A pin that came too late to be below
+//! the time is dropped.
 
 mod opening;
 mod overlay;
@@ -31,11 +34,6 @@ use crate::format::snapshot::{
 use crate::replica::Replicas;
 
 impl Limits {
-    /// A transaction's packet may wait behind so much.
-    fn pinned_page_bytes(&self) -> usize {
-        self.chunk_bytes / 4
-    }
-
     /// Of the writes that a node keeps beside one pin. Beyond this it gives up the keys that are not ready.
     fn overlay_bytes(&self) -> usize {
         (self.tail_bytes / 2).max(1 << 20)

@@ -14,6 +14,10 @@
 //! heard from no other domain believes no clock, and goes by the timestamps that it has observed.
 //!
 //! Samples may be of any age, so they can hold the median back, but not make it leap ahead. That takes a [`Recount`].
+//!
+//! A pause or a step of a second makes the samples lapse, and a leap of a second takes a recount. When one domain has
+//! fallen a second behind, samples older than 3 s are dropped. A node that is adrift asks for the time before each request.
+//! If its zone has a majority of some range's replicas, that zone's nodes can tell it the time while the others are silent.
 
 mod recount;
 

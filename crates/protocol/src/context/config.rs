@@ -52,7 +52,8 @@ pub struct Limits {
     pub forecast_queue: usize,
     /// Only tests turn this off, to reach the steps that follow a decision and that early parts mostly spare.
     pub early_parts: bool,
-    /// Members from which on a node that is far behind is sent fewer packets. Fewer are held back well enough by their windows.
+    /// Members from which on a node that is far behind is sent fewer packets, and waits in the network count as lag.
+    /// Fewer are held back well enough by their windows.
     pub paced_nodes: usize,
     /// Bytes of journal between checkpoints.
     pub checkpoint_bytes: usize,
@@ -132,7 +133,7 @@ impl Default for Limits {
             riders: RIDERS_MAX,
             busy_adds: 16,
             spokes: 4,
-            gathering_nodes: 48,
+            gathering_nodes: 24,
             hot_adds: 300,
             hot_wait_percent: 25,
             delegated_ranges: 32,

@@ -6,7 +6,7 @@
 //!    work that transactions are waiting for, which is counted but not held back.
 //!
 //! Work of the state machine calls [`Context::spend`] after each piece. Work of the store's threads is [`held`] on its way to
-//! them, which to its caller looks like a slow disk. `journal/cpu-budget.md` has the measurements.
+//! them, which to its caller looks like a slow disk. `journal/decisions/cpu-budget.md` has the measurements.
 
 mod held;
 mod pressure;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessera_map::Electorate;
-use tessera_model::NodeId;
+use tessera_model::{NodeId, Timestamp};
 
 use super::Context;
 use crate::context::gauges::Lag;
@@ -13,9 +13,19 @@ use crate::format::message::{Message, ToShare};
 
 impl Context {
     pub fn note_wait(&mut self, wait: Duration) {
+        let wait = wait.max(self.node.transit.wait(self.clock.monotonic(), &self.timing));
         self.node.lag_gauge.note_wait(wait, self.clock.monotonic(), &self.timing);
         self.gauge_pressure();
         self.node.round_gauge.lapse(self.clock.monotonic(), &mut self.timing);
+    }
+
+    /// A packet has come with this time on it. Few nodes fill no link with their probes and recoveries.
+    pub fn note_transit(&mut self, from: NodeId, sent: Timestamp) {
+        let (now, is_large) = (self.clock.monotonic(), self.map.member_count() >= self.limits.paced_nodes);
+        let peer = self.node.links.liveness_mut(from).filter(|_| is_large);
+        if let Some(wait) = peer.and_then(|peer| peer.time_transit(sent, now)) {
+            self.node.transit.note(wait, now);
+        }
     }
 
     /// A quorum's votes for one of this node's attempts took so long.
@@ -50,7 +60,11 @@ impl Context {
         self.lag(node).at(self.now())
     }
 
-    /// This node is short of processor time.
+    pub fn is_network_full(&self) -> bool {
+        !self.node.transit.wait(self.now(), &self.timing).is_zero()
+    }
+
+    /// This node is short of processor time, or its network is full.
     pub fn is_busy(&self) -> bool {
         self.node.lag_gauge.is_busy(&self.timing)
     }

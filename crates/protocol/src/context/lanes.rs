@@ -7,7 +7,7 @@
 //!
 //! Between forks there is one context, one coordinator and one set of replicas. Neither the journal nor a packet shows how many
 //! lanes wrote it. `context/branch.rs` forks and joins, and `replica/set/lanes.rs` and `member/fork.rs` have the queues.
-//! `journal/lanes.md` has the reasons.
+//! `journal/decisions/lanes.md` has the reasons.
 
 mod inputs;
 

@@ -7,7 +7,7 @@ use tessera_model::{Instant, NodeId, RangeId};
 use super::Context;
 use super::cpu_budget::CpuBudget;
 use super::quotas::Quotas;
-use crate::context::gauges::{LagGauge, RoundGauge};
+use crate::context::gauges::{LagGauge, RoundGauge, TransitGauge};
 use crate::context::peers::Links;
 use crate::format::disk::Headroom;
 use crate::format::envelope::Plight;
@@ -38,6 +38,7 @@ pub(crate) struct NodeState {
     pub(super) cpu: CpuBudget,
     pub(super) lag_gauge: LagGauge,
     pub(super) round_gauge: RoundGauge,
+    pub(super) transit: TransitGauge,
 }
 
 impl NodeState {
@@ -59,6 +60,7 @@ impl NodeState {
             cpu: CpuBudget::default(),
             lag_gauge: LagGauge::default(),
             round_gauge: RoundGauge::default(),
+            transit: TransitGauge::default(),
         }
     }
 }

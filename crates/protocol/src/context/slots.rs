@@ -55,6 +55,9 @@ const USUAL_CELLS: usize = 5;
 /// A table of this many slots is not worth shrinking.
 const SLOTS_FEW: usize = 256;
 
+/// Cells that are about to be looked up, with their hashes.
+type Run<'a> = SmallVec<[(CellView<'a>, u32); SLOTS_AHEAD]>;
+
 slotmap::new_key_type! {
     /// An [`Owner`], within its table.
     struct Tenant;
@@ -239,24 +242,44 @@ impl Table {
         self.pin_with(owner, hash(&self.hasher, cell), cell, CellView::to_cell)
     }
 
-    /// The same for many cells, whose places in the index are fetched from memory together.
+    /// The same for many cells.
     fn pin_all<'a>(
         &mut self,
         owner: Tenant,
         mut cells: impl Iterator<Item = CellView<'a>>,
         pins: &mut Vec<SlotId>,
     ) {
-        loop {
-            let run = cells.by_ref().take(SLOTS_AHEAD).map(|cell| (cell, self.warm_hash(cell)));
-            let run = SmallVec::<[_; SLOTS_AHEAD]>::from_iter(run);
-            if run.is_empty() {
-                return;
-            }
+        let mut run = Run::new();
+        while self.warm_run(&mut cells, &mut run) {
             run.iter().for_each(|_| _ = self.release_stored());
-            pins.extend(
-                run.into_iter().map(|(cell, hash)| self.pin_with(owner, hash, cell, CellView::to_cell)),
-            );
+            pins.extend(run.iter().map(|&(cell, hash)| self.pin_with(owner, hash, cell, CellView::to_cell)));
         }
+    }
+
+    /// Adds the slot of each cell, if it has one. It pins nothing.
+    fn find_all<'a>(
+        &self,
+        owner: Tenant,
+        mut cells: impl Iterator<Item = CellView<'a>>,
+        found: &mut Vec<Option<SlotId>>,
+    ) {
+        let mut run = Run::new();
+        while self.warm_run(&mut cells, &mut run) {
+            found.extend(run.iter().map(|&(cell, hash)| self.find_hashed(owner, hash, cell)));
+        }
+    }
+
+    /// Takes the next few cells, if there are any. Their places in the index are fetched from memory together, and then their slots.
+    #[inline(always)]
+    fn warm_run<'a>(&self, cells: &mut impl Iterator<Item = CellView<'a>>, run: &mut Run<'a>) -> bool {
+        run.clear();
+        for cell in cells.take(SLOTS_AHEAD) {
+            run.push((cell, self.warm_hash(cell)));
+        }
+        for &(_, hash) in run.iter() {
+            self.index.likely(hash).into_iter().for_each(|id| warm(&self[id]));
+        }
+        !run.is_empty()
     }
 
     /// The footprint must have no pins.

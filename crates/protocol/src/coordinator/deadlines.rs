@@ -7,6 +7,10 @@
 //!
 //! Replicas could not judge this with their votes. One that may have lost a vote has to follow its peers' (R14), and so a
 //! late attempt must not get even one.
+//!
+//! The request goes on once a quorum's clocks have shown less than 0.1 s past the deadline. If the replicas that answer
+//! disagree, a few nodes of each zone are probed too. Most must then find the request in time, in as many zones as a quorum
+//! has members. Otherwise it is refused, or is stamped too late if the cluster's time has passed the deadline.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

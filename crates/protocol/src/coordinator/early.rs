@@ -1,4 +1,7 @@
 //! W14: a part that was given ahead of the decision counts once the attempt has committed at the time that it assumed.
+//!
+//! The coordinator names two voters of each range when it sends the share, and again if it proposes a commit. The notices
+//! between the two add a hop, so the first is chosen in the coordinator's zone or region.
 
 use tessera_model::{NodeId, Timestamp};
 

@@ -2,7 +2,7 @@
 //!
 //! Among hundreds of coordinators none has enough of them to fill a star, so the key's replicas would deal with each
 //! transfer apart. The node that took the request, its *origin*, keeps the call, and coordinates it after all if the
-//! gatherer declines or is silent. The outcome row lets only one of the two run it (R8). See `journal/gatherers.md`.
+//! gatherer declines or is silent. The outcome row lets only one of the two run it (R8). See `journal/decisions/gatherers.md`.
 
 use std::hash::BuildHasher;
 use std::time::Duration;

@@ -26,7 +26,7 @@
 
 mod appends;
 mod attempts;
-mod bulk;
+pub(crate) mod bulk;
 mod disk;
 mod headroom;
 mod queues;

@@ -2,7 +2,7 @@
 //!
 //! A scan that has had its votes holds up the later writes to its span, and then keeps a snapshot that each of them pays for.
 //! So the excess waits before that, outside the [`Node`](crate::Node). A read pays for the answer that is expected, and the
-//! difference is settled when it has ended. `journal/fair-shares.md` has the measurements.
+//! difference is settled when it has ended. `journal/decisions/cheap-pages.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use tessera_model::Instant;
 
 /// What a read costs beside its answer, and what a row and a byte of that cost. These are for all the nodes that work on it.
 const SECONDS_PER_READ: f64 = 1e-3;
-const SECONDS_PER_ROW: f64 = 5e-6;
+const SECONDS_PER_ROW: f64 = 1e-6;
 const SECONDS_PER_BYTE: f64 = 5e-9;
 /// So much time of the share is saved up, since timers are late.
 const SAVED_SECONDS: f64 = 0.002;
@@ -78,7 +78,7 @@ mod tests {
     use super::*;
 
     /// With that a read costs a hundredth of a second.
-    const USUAL: f64 = LargeReads::cost(1500, 300_001);
+    const USUAL: f64 = LargeReads::cost(1500, 1_500_001);
     const LARGEST: f64 = LargeReads::cost(20_000, 4 << 20);
 
     /// How many of an endless line begin in ten seconds. Each ends at once with `cost`, or never.
@@ -108,6 +108,6 @@ mod tests {
 
     #[test]
     fn the_largest_reads_go_on_at_the_least_share() {
-        assert_eq!(begun(0.01, LARGEST, Some(LARGEST)), 5);
+        assert_eq!(begun(0.005, LARGEST, Some(LARGEST)), 5);
     }
 }

@@ -109,6 +109,7 @@ impl Member {
         if context.is_down(from) {
             self.replicas.on_return(from);
         }
+        context.note_transit(from, wall);
         let (now, epoch) = (context.now(), context.map.epoch());
         let link = context.node.links.get_mut(from).expect("just made");
         link.liveness.on_packet(now, &context.timing);

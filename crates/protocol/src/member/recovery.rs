@@ -1,4 +1,7 @@
 //! The attempts that this node is getting decided in their coordinators' stead (R4).
+//!
+//! A vote above the id shows that the fast path is impossible, as a missing one does. So a recovery then proposes *invalid*
+//! if another of the attempt's ranges is down (R4).
 
 use tessera_model::{Instant, NodeId};
 

@@ -2,7 +2,10 @@
 //!
 //! A slow voter delays nobody, but a slow coordinator delays all its calls. A node's *delay* is how long its packets wait
 //! and its syncs take. It is slow if that stays far above its peers', or while it catches up. It then has itself flagged in
-//! the map, and is [ranked](tessera_map::routing) last. None of this carries safety. See `journal/slow-nodes.md`.
+//! the map, and is [ranked](tessera_map::routing) last. None of this carries safety. See `journal/decisions/slow-nodes.md`.
+//!
+//! Far above means three times as long. No node is flagged while a third are flagged and up. A flag lasts for 8 s after the
+//! node is prompt again, and up to nine minutes after relapses.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -101,9 +104,13 @@ impl Slowness {
         (delays.len() * 2 > self.peers.len()).then(|| delays[(delays.len() - 1) / 2])
     }
 
-    /// It asks those that could take over its ranges. Flagged ones are spared the work that the others have.
+    /// It asks those that could take over its ranges. Flagged ones are spared the work that the others have. A replica of
+    /// a hot key asks only the others, since all of them are late beside the rest, and would hand the key round in vain.
     fn ask(&mut self, context: &mut Context) {
-        let mut peers = union(context.map.held_by(context.me).flat_map(|range| range.holders()));
+        let mut peers = match context.map.hottest_range_of(context.me) {
+            Some(range) => range.holders(),
+            None => union(context.map.held_by(context.me).flat_map(|range| range.holders())),
+        };
         peers.retain(|&mut node| node != context.me && !context.map.is_slow(node) && !context.is_down(node));
         let sample = peers.iter().step_by(peers.len().div_ceil(PEERS_MAX).max(1));
         self.peers = sample.map(|&node| (node, self.peers.get(&node).copied().flatten())).collect();

@@ -13,6 +13,7 @@ use tessera_map::{Electorate, Profile, Seats};
 use tessera_model::NodeId;
 
 use crate::context::Context;
+use crate::flow::admission::bulk;
 use crate::format::attempt::Share;
 use crate::format::delegates::Pair;
 use crate::order::agreement;
@@ -22,7 +23,7 @@ pub(crate) fn suits(context: &Context, share: &Share) -> bool {
     agreement::is_needed_to_answer(&context.map, share)
         && share.route.len() <= context.limits.delegated_ranges
         && !share.body.has_scans()
-        && !share.is_large()
+        && !bulk::is_large(share)
 }
 
 /// The first two candidates, counting from the coordinator if it is a replica. Otherwise the count begins elsewhere for

@@ -8,6 +8,12 @@
 //! replicas, and the move is turned back when a majority of them say the same. A learner that is stranded, since it
 //! hears too few of them, counts as silent to those that it does hear. Only time in which a replica runs, and is not
 //! stranded itself, counts against the learner. Of two learners, either one's silence turns the move back.
+//!
+//! R19: a move between two folders of one node can end either way. Going back, it spares the new set. Going forward, it
+//! makes the joint step twice, so that the new set votes above all the old set's timestamps before that is spared. An
+//! attempt whose ranges need different folders is finished in turns. In a *handover* of the system range, a replica votes
+//! for, runs and reads nothing in the new generation until it has applied all of the old one. Closing the old one needs
+//! only the first folder, and going on needs only the second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -3,6 +3,9 @@
 //! An attempt that a lost range shares with others is *stricken*. Consensus cannot end it, since the dead may have known its
 //! decision or its ruling, and a living replica may yet hear of that. So it is held still while an operator's command asks every
 //! holder, and then ends as the map's plan says.
+//!
+//! A lost generation counts as having applied the attempt (R12). For a share that the plan leaves out, it counts as gone
+//! (R13).
 
 use std::collections::BTreeSet;
 
@@ -14,6 +17,7 @@ use super::floors::Closed;
 use super::records::{Record, Work};
 use crate::context::Context;
 use crate::format::attempt::{Decision, Route, Ruling, Share, ShareId};
+use crate::format::check::Check;
 use crate::format::loss::{Knowledge, Settlement, Testimony, is_stricken};
 
 /// Without its body, any attempt may be stricken.
@@ -23,12 +27,12 @@ fn awaits_plan(loss: &Loss, route: Option<&Route>) -> bool {
 
 /// Gives the share the plan's ruling, and returns false while it must not run.
 #[inline]
-pub(super) fn may_run(context: &Context, share: &Share, work: &mut Work) -> bool {
-    context.map.loss().is_none_or(|loss| may_run_under(context, loss, share, work))
+pub(super) fn may_run(context: &Context, share: &Share, work: &mut Work, check: Check) -> bool {
+    context.map.loss().is_none_or(|loss| may_run_under(context, loss, share, work, check))
 }
 
 #[cold]
-fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work) -> bool {
+fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work, check: Check) -> bool {
     if awaits_plan(loss, Some(&share.route)) {
         return false;
     }
@@ -36,7 +40,7 @@ fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work)
     work.ruling = if share.route.has_spokes() {
         let heard = |riders| work.ruling.as_ref().map(|ruling: &Ruling| ruling.slice(riders));
         let given = |spoke, riders| settlement.ruling(spoke).or_else(|| heard(riders));
-        work.siblings.star_ruling(context, share, work.execution.part(), given)
+        work.siblings.star_ruling(context, share, work.own(share, check), given)
     } else {
         settlement.ruling(share.id.generation)
     };

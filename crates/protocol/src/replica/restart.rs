@@ -3,7 +3,7 @@
 //! After a start it first takes on what the others have promised, which is its `recollection`. Its `standing`
 //! says whether its peers have since vouched for its disk, and whether the range has had to halt.
 
-mod doubt;
+pub(super) mod doubt;
 mod recollection;
 mod standing;
 

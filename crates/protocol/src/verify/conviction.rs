@@ -3,6 +3,10 @@
 //! A failure shows that a row or a seal is wrong, but not which. A mistake in the keeping of seals would strike every replica,
 //! so none gives up its rows on a seal's word alone. It compares those stretches with its fellows (W3), and seals them anew
 //! if they are equal. Otherwise a dispute follows, which it loses to any current fellow whose rows add up there.
+//!
+//! That fellow must pass a proof of the broken stretches and of the disputed keys. Without a current fellow the replica
+//! executes nothing, and halts after 2 s. Its packets say that it is convicted, so what it found before is not believed
+//! while all others abstain or are absent (W7). A conviction outlasts restarts, splits and merges.
 
 use std::collections::BTreeMap;
 

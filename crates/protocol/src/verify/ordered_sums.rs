@@ -3,6 +3,8 @@
 //! Replicas apply tallies in different orders, and so log different sums. But each can work out from its own sums and the
 //! deltas what they would have been in the order of the timestamps, and a wrong row is wrong in those too. Equal hashes
 //! therefore spare a proof. Unequal or missing ones cost a proof and nothing else, so nothing here is journaled or sent again.
+//!
+//! A leaver and its heir send each other none.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tessera_api::encode::{Encode, Sink};
 use tessera_node::Handle;
 use tessera_protocol::snapshot::{
-    PageRow, PinnedPage, Selection, SnapshotAnswer, SnapshotFailure, SnapshotId, SnapshotRequest,
+    PinnedPage, Selection, SnapshotAnswer, SnapshotFailure, SnapshotId, SnapshotRequest,
 };
 
 /// An answer takes no further page once it has so much.
@@ -71,22 +71,10 @@ pub async fn read_page(
 impl Encode for Answer {
     fn encode(&self, to: &mut impl Sink) {
         let rows = self.pages.iter().flat_map(PinnedPage::rows);
-        rows.for_each(|row| to.message(1, &Entry(row)));
+        rows.for_each(|row| to.message(1, &row));
         if !self.rest.span.is_empty() {
             to.message(2, &Rest(&self.rest));
         }
-    }
-}
-
-struct Entry<'a>(PageRow<'a>);
-
-impl Encode for Entry<'_> {
-    #[inline]
-    fn encode(&self, to: &mut impl Sink) {
-        to.bytes(1, self.0.key);
-        to.bytes(2, self.0.value);
-        to.bytes(3, &self.0.version.to_bytes());
-        to.number(4, self.0.expiry.unix_ms());
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessera_access::Holder;
 use tessera_api::pb::{Measure, TopEntry};
-use tessera_model::{Guard, Operation, Request, RequestId, Test, Transaction, Uuid};
+use tessera_model::{Guard, Key, Operation, Request, RequestId, Test, Transaction, Uuid};
 
 use super::*;
 

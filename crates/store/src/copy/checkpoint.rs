@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tessera_protocol::disk::CopyNote;
+use tessera_format::disk::CopyNote;
 
 use super::draft::Finished;
 use crate::{checksum, folder};

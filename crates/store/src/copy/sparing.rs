@@ -1,7 +1,7 @@
 //! Staging this store's own rows where a copy must leave them as they are (W10).
 
+use tessera_format::disk::{Kept, ReadId, Spared};
 use tessera_model::{Cell, Key, Row};
-use tessera_protocol::disk::{Kept, ReadId, Spared};
 
 use super::chunk::{self, StoredRow};
 use super::draft::Draft;

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use rocksdb::WriteBatch;
 use tessera_budget::{DiskBudget, Work};
+use tessera_format::trust::incarnation::Author;
 use tessera_model::{Position, Span};
-use tessera_protocol::Author;
 
 use super::kept::{Kept, Kind, Source, within, without};
 use super::readable::{Entries, readable};

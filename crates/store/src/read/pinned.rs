@@ -1,8 +1,8 @@
 //! Pinning the rows, and reading pages of them for a snapshot.
 
+use tessera_format::disk::Completion;
+use tessera_format::snapshot::{PageMaker, PageRow, PinId, PinRead};
 use tessera_model::Age;
-use tessera_protocol::disk::Completion;
-use tessera_protocol::snapshot::{PageMaker, PageRow, PinId, PinRead};
 
 use super::Walk;
 use crate::cell::{Family, RowView};

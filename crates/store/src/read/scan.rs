@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use tessera_model::{Age, Key, LISTING_PREFIX, Row};
-use tessera_protocol::disk::{Completion, Page, ReadId, ScanBudget, ScanRead};
+use tessera_format::disk::{Completion, Page, ReadId, ScanBudget, ScanRead};
+use tessera_model::{Age, Key, LISTING_PREFIX, Packer, PageRow, Row};
 
 use super::Walk;
 use crate::Error;
-use crate::cell::{self, Family};
+use crate::cell::{self, Family, RowView};
 use crate::rows::{Rows, Snapshot};
 use crate::tables::Hold;
 
@@ -63,8 +63,8 @@ impl<'a> Scans<'a> {
         let Self { id, scans, scanner, .. } = self;
         let mut pages: Vec<Page> = Vec::with_capacity(scans.len());
         for scan in scans {
-            let found = pages.last().into_iter().flat_map(|page| &page.rows);
-            scanner.known.extend(found.map(|(key, row)| (key.clone(), Some(row.clone()))));
+            let found = pages.last().into_iter().flat_map(|page| page.rows.views());
+            scanner.known.extend(found.map(|row| (Key::new(row.key), Some(row.to_row()))));
             scanner.known.extend(scan.unstored.iter().cloned());
             pages.push(if scan.span.is_empty() { Page::default() } else { scanner.page(scan)? });
         }
@@ -95,7 +95,8 @@ impl Scanner<'_> {
             age: scan.age,
             rows_max: scan.rows_max,
             budget: &mut self.budget,
-            page: Page::default(),
+            rows: Packer::default(),
+            next: None,
         };
         let mut known = directed(self.known.range(span.clone()), reverse).peekable();
         let mut gaps = Vec::new();
@@ -126,7 +127,8 @@ impl Scanner<'_> {
                 let has_gone =
                     self.families != [Family::Outcomes] && cell::expiry_of(stored).has_passed(scan.age);
                 if !replaced && !has_gone && filler.offer(key) {
-                    filler.add(key, self.families[0].decode_row(stored)?);
+                    let RowView { value, version, expiry } = self.families[0].view_row(stored)?;
+                    filler.add(PageRow { key, value, version, expiry });
                 }
                 match (filler.is_full(), reverse) {
                     (false, _) => {}
@@ -142,7 +144,7 @@ impl Scanner<'_> {
         while let Some((key, row)) = known.next_if(|_| !filler.is_full()) {
             filler.add_known(key, row);
         }
-        Ok(filler.page)
+        Ok(Page { rows: filler.rows.finish(), next: filler.next })
     }
 }
 
@@ -154,31 +156,32 @@ struct Filler<'a> {
     age: Age,
     rows_max: usize,
     budget: &'a mut ScanBudget,
-    page: Page,
+    rows: Packer,
+    next: Option<Key>,
 }
 
 impl Filler<'_> {
     fn is_full(&self) -> bool {
-        self.page.next.is_some()
+        self.next.is_some()
     }
 
     /// Returns whether the key's row is wanted. The first key whose row is not ends the page.
     fn offer(&mut self, key: &[u8]) -> bool {
-        let is_wanted = self.page.rows.len() < self.rows_max && !self.budget.is_spent();
+        let is_wanted = self.rows.rows() < self.rows_max && !self.budget.is_spent();
         if !is_wanted {
-            self.page.next.get_or_insert_with(|| Key::new(key));
+            self.next.get_or_insert_with(|| Key::new(key));
         }
         is_wanted
     }
 
-    fn add(&mut self, key: &[u8], row: Row) {
-        self.budget.spend(key, &row);
-        self.page.rows.push((Key::new(key), row));
+    fn add(&mut self, row: PageRow) {
+        self.budget.spend(row);
+        self.rows.push(row);
     }
 
     fn add_known(&mut self, key: &Key, row: &Option<Row>) {
         if let Some(row) = row.as_ref().filter(|row| row.at(self.age).is_some() && self.offer(key)) {
-            self.add(key, row.clone());
+            self.add(PageRow::new(key, row));
         }
     }
 }

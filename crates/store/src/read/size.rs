@@ -1,7 +1,7 @@
 //! Sizes of spans, and keys that halve them.
 
+use tessera_format::disk::{Size, SplitPoint, Survey};
 use tessera_model::{Key, Span};
-use tessera_protocol::disk::{Size, SplitPoint, Survey};
 
 use super::Walk;
 use crate::Error;

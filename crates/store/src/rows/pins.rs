@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tessera_format::snapshot::PinId;
 use tessera_model::Age;
-use tessera_protocol::snapshot::PinId;
 
 use super::Rows;
 use super::buffer::Buffer;

@@ -45,8 +45,8 @@ impl<'a> Search<'a> {
 #[cfg(test)]
 mod tests {
     use tempfile::TempDir;
+    use tessera_format::disk::{ReadId, StoreBatch, StoreEdit, Writes};
     use tessera_model::{Cell, Key, Span, Value, Version};
-    use tessera_protocol::disk::{ReadId, StoreBatch, StoreEdit, Writes};
 
     use super::*;
     use crate::cell::Family;

@@ -1,8 +1,8 @@
 //! A bit flips in a row that is only in memory. The journal still has the right one, so that costs no rows.
 
 use tempfile::TempDir;
+use tessera_format::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, CopyId, Key, Position, Value, Version};
-use tessera_protocol::disk::{Completion, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 
 use super::*;
 use crate::{Store, repair};

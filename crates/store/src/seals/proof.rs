@@ -98,7 +98,7 @@ impl Store {
         Ok(Proof { rest: spans, ..proof })
     }
 
-    /// Proves what a read of [cells](tessera_protocol::disk::ReadWork::Cells) has gone through, as if it were a chunk of a
+    /// Proves what a read of [cells](tessera_format::disk::ReadWork::Cells) has gone through, as if it were a chunk of a
     /// copy. Returns the stretches that do not add up.
     pub fn prove_cells(
         &self,

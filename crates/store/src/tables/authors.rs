@@ -4,8 +4,8 @@
 //! the applied position to the reach are stored with those two, in the same tables, where no swap of files can part them.
 
 use serde::{Deserialize, Serialize};
+use tessera_format::trust::incarnation::Author;
 use tessera_model::Position;
-use tessera_protocol::Author;
 
 /// Oldest first. Each has the batches up to the next one's first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

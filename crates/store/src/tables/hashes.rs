@@ -8,8 +8,8 @@ use std::path::Path;
 
 use rocksdb::DB;
 use serde::{Deserialize, Serialize};
+use tessera_format::trust::incarnation::AnchorKey;
 use tessera_model::{JournalHash, Position};
-use tessera_protocol::AnchorKey;
 
 use super::{FOLDER, applied_position_of, authors_of, manifest, note, reach_of};
 use crate::Error;

@@ -5,7 +5,7 @@
 //! Of the [runs] beneath, less is known.
 //!
 //! Summaries exist only in memory, and are made only once scans ask for them. A table without one is simply read.
-//! `journal/store-summaries.md` has the reasons.
+//! `journal/decisions/store-summaries.md` has the reasons.
 
 mod endings;
 mod runs;

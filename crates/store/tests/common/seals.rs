@@ -1,8 +1,8 @@
 //! The proofs with which tests end. A mistake in the seals' accounting would strike all replicas alike.
 #![allow(dead_code, reason = "each program of tests uses a part")]
 
+use tessera_format::disk::{Completion, ReadWork};
 use tessera_model::{CopyId, Span};
-use tessera_protocol::disk::{Completion, ReadWork};
 use tessera_store::{Error, Proof, Store};
 
 pub fn prove(store: &Store, mut spans: Vec<Span>) -> Result<Proof, Error> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_protocol::Author;
+use tessera_format::trust::incarnation::Author;
 
 use super::bad_sectors::{ALL, Fault, SECTOR};
 use super::taking_back::{Step, span};

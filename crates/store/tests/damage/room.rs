@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_protocol::disk::Headroom;
+use tessera_format::disk::Headroom;
 use tessera_store::{Quota, bytes_under};
 
 use super::bad_sectors::{Fault, SECTOR};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use fastrand::Rng;
-use tessera_protocol::disk::Write;
+use tessera_format::disk::Write;
 use tessera_store::Error;
 
 use super::*;

@@ -1,7 +1,7 @@
 //! The small blocks that a thread has freed last, which are the first that it gets again.
 //!
 //! mimalloc hands out all of a page's other free blocks before one that was just freed. By then they have left the
-//! processor's cache, so nearly every allocation is a miss, however briefly it lives (`journal/cheaper-attempts.md`).
+//! processor's cache, so nearly every allocation is a miss, however briefly it lives (`journal/decisions/cheaper-attempts.md`).
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;

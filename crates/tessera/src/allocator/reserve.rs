@@ -2,7 +2,7 @@
 //!
 //! The first touch of a huge page takes 100 µs at best, and 10 ms in a virtual machine whose host takes free pages back.
 //! So a thread of its own touches the pages that the allocator will hand out next, and the allocator gives back what was
-//! freed only now and then. `journal/fresh-pages.md` has the figures.
+//! freed only now and then. `journal/decisions/fresh-pages.md` has the figures.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};

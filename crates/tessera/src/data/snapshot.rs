@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use tessera_api::limits::SCAN_ENTRIES_MAX;
-use tessera_client::{Client, Scan, Snapshot, SnapshotOptions};
+use tessera_client::{Client, Entry, Scan, Snapshot, SnapshotOptions};
+use tokio::task::spawn_blocking;
 
-use super::{entry_json, entry_text, failure_of};
+use super::{entry_json, failure_of, push_entry};
 use crate::backup::to_stdout;
 use crate::common::Common;
 use crate::output::note;
@@ -44,17 +45,14 @@ async fn print(
     let (limit, mut count) = (limit.map_or(usize::MAX, |limit| limit as usize), 0);
     let mut text =
         if is_json { format!(r#"{{"at":"{}","entries":["#, snapshot.at_unix_ns()) } else { String::new() };
-    while count < limit
-        && let Some(page) = pages.next().await.map_err(|error| failure_of(client, error))?
-    {
-        for (number, entry) in (count..limit).zip(&page) {
-            match is_json {
-                true => text.extend([if number > 0 { "," } else { "" }, &entry_json(entry).to_string()]),
-                false => text.extend([&entry_text(entry), "\n"]),
-            }
-        }
+    let mut next = pages.next().await;
+    while let Some(page) = next.map_err(|error| failure_of(client, error))? {
+        let (head, numbers) = (std::mem::take(&mut text), count..limit);
         count += page.len();
-        if !write(&std::mem::take(&mut text))? {
+        // The next page is fetched meanwhile.
+        let printing = spawn_blocking(move || write(&page_text(head, numbers.zip(&page), is_json)));
+        next = if count < limit { pages.next().await } else { Ok(None) };
+        if !printing.await?? {
             return Ok(());
         }
     }
@@ -65,6 +63,23 @@ async fn print(
         note("there may be more keys; raise --limit to see them");
     }
     Ok(())
+}
+
+/// Each entry comes with its number in the whole list.
+fn page_text<'a>(
+    mut text: String,
+    entries: impl Iterator<Item = (usize, &'a Entry)>,
+    is_json: bool,
+) -> String {
+    for (number, entry) in entries {
+        if is_json {
+            text.extend([if number > 0 { "," } else { "" }, &entry_json(entry).to_string()]);
+        } else {
+            push_entry(&mut text, entry);
+            text.push('\n');
+        }
+    }
+    text
 }
 
 /// Returns whether anyone still reads.

@@ -1,7 +1,7 @@
 //! The lines of an export that are not rows, by which a reader knows that it has all of it.
 //!
 //! The header and the trailer sort before every row, and the trailer's figures are sums over what the rows mean. So the
-//! check holds after `sort`, `jq -c` and `cat` of several exports. `journal/whole-exports.md` has the reasons.
+//! check holds after `sort`, `jq -c` and `cat` of several exports. `journal/decisions/whole-exports.md` has the reasons.
 
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};

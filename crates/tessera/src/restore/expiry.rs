@@ -1,6 +1,6 @@
 //! Which request ids a restored cluster refuses, since its cut may have their effects but not their outcomes.
 //!
-//! `journal/outcomes-in-imports.md` has the reasons.
+//! `journal/decisions/outcomes-in-imports.md` has the reasons.
 
 use anyhow::Result;
 use tessera_map::Restored;

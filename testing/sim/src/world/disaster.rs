@@ -37,6 +37,7 @@ impl World {
             self.keep_archive_away_until(start);
         }
         self.run_until(start)?;
+        self.check_snapshots_by_ledger()?;
         while self.is_stormy() && !self.strike() {
             self.nurse();
             self.run_until(self.now + self.plan.timing.quiet)?;
@@ -65,7 +66,9 @@ impl World {
             self.start_task(Request::Transact(request), delay);
         }
         self.settle()?;
-        self.audit()
+        self.settle_snapshots()?;
+        self.audit()?;
+        self.check_snapshots_by_archive()
     }
 
     /// Returns false if the cluster gives no occasion for it.
@@ -115,6 +118,7 @@ impl World {
     /// The ledger ends here, since it has writes that are about to be lost.
     pub fn destroy(&mut self, machines: &[MachineId]) {
         (self.monitor.has_lost_writes, self.monitor.ledger) = (true, BTreeMap::new());
+        self.readers.note_loss();
         for &id in machines {
             note!(self, id, Fault, "is destroyed");
             self.recovery.get_or_insert_default().dead.extend(self.machines[id].node);

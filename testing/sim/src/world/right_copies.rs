@@ -1,6 +1,6 @@
 //! Who has the right row while another has a wrong one, and whether a storm has taken so many of them that no design could win.
 //!
-//! `journal/witnesses.md` proves the three limits. In the third an operator chooses, which excuses nothing. A copy ceases to count
+//! `journal/decisions/witnesses.md` proves the three limits. In the third an operator chooses, which excuses nothing. A copy ceases to count
 //! only by a fault or by leaving the range, so a replica that has overwritten its right row is no excuse.
 
 use std::collections::BTreeMap;

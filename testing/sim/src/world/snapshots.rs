@@ -29,10 +29,19 @@ pub struct Readers {
     /// By their tickets: the reader, the request and when it was sent.
     calls: BTreeMap<Ticket, (usize, SnapshotRequest, Duration)>,
     last_ticket: Ticket,
+    /// So many had begun when a disaster last took disks.
+    before_loss: usize,
+}
+
+impl Readers {
+    pub fn note_loss(&mut self) {
+        self.before_loss = self.all.len();
+    }
 }
 
 #[derive(Default)]
 struct Reader {
+    caller: &'static str,
     /// Its place among the history's snapshots, once it is open.
     record: Option<usize>,
     age: Age,
@@ -77,10 +86,14 @@ impl World {
     }
 
     fn ask_about_snapshot(&mut self, machine: MachineId, reader: usize, request: SnapshotRequest) {
-        let Readers { all, calls, last_ticket } = &mut self.readers;
+        let Readers { all, calls, last_ticket, .. } = &mut self.readers;
         (*last_ticket, all[reader].reply) = (last_ticket.next(), None);
         calls.insert(*last_ticket, (reader, request.clone(), self.now));
-        let input = Input::Snapshot(*last_ticket, SnapshotId(reader as u128), Box::new(request));
+        let input = Input::Snapshot(
+            *last_ticket,
+            SnapshotId::new(all[reader].caller, reader as u128),
+            Box::new(request),
+        );
         self.give(machine, input);
     }
 
@@ -92,9 +105,9 @@ impl World {
         self.count("snapshot", name(&reply), 1);
         let (reader, records) = (&mut self.readers.all[number], &mut self.clients.history.snapshots);
         match (request, &reply) {
-            (SnapshotRequest::Open(..), &Ok(SnapshotAnswer::Opened(at, age))) => {
+            (SnapshotRequest::Open(spans, _), &Ok(SnapshotAnswer::Opened(at, age))) => {
                 (reader.record, reader.age) = (Some(records.len()), age);
-                records.push(Snapshot { start, end: self.now, at, pages: vec![] });
+                records.push(Snapshot { start, end: self.now, at, spans, pages: vec![] });
             }
             (SnapshotRequest::Read(selection), Ok(SnapshotAnswer::Page(page))) => {
                 let row = |row: PageRow| (Key::new(row.key), row.to_row());
@@ -211,6 +224,42 @@ impl World {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// After a recovery, the archive stands in for the ledger. A snapshot from before the loss may have writes that are gone.
+    pub fn check_snapshots_by_archive(&mut self) -> Checked {
+        if self.has_excused_gap() {
+            return Ok(());
+        }
+        let unseen = || self.recovery.iter().flat_map(|it| &it.drafts).flat_map(|it| &it.unseen);
+        let mut judged = 0;
+        for (number, reader) in self.readers.all.iter().enumerate() {
+            let Some(record) = reader.record else { continue };
+            let Snapshot { at, pages, .. } = &self.clients.history.snapshots[record];
+            let may_be_gone = |key: &Key| {
+                number < self.readers.before_loss
+                    && unseen().any(|(it, _)| it.span.contains(key) && it.times.start < *at)
+            };
+            let cut = self.archived_rows(*at);
+            for page in pages {
+                let values = cut.iter().filter(|(cell, _)| matches!(cell, Cell::Value(_)));
+                let rows = values.map(|(cell, row)| (cell.key(), row)).filter(|(key, _)| page.covers(key));
+                let (mut rows, mut found) = (
+                    BTreeMap::from_iter(rows),
+                    BTreeMap::from_iter(page.entries.iter().map(|(key, row)| (key, row))),
+                );
+                for it in [&mut rows, &mut found] {
+                    it.retain(|key, _| !may_be_gone(key));
+                }
+                if rows != found {
+                    let detail = format!("snapshot {record} at {at:?} has {page:?}, and not {rows:?}");
+                    return Err(Breach::new("a snapshot is not a cut of the archive", detail));
+                }
+                judged += 1;
+            }
+        }
+        self.count("disaster", "pages-judged", judged);
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Other work gives way to transactions on a node that is short of processor time, and still ends.
 
+use tessera_map::Change;
 use tessera_model::{Key, Operation, Request, Scan, Span, Transaction, Value};
 use tessera_protocol::report::{Chore, Condition};
 use tessera_protocol::{Limits, Timing};
@@ -148,6 +149,27 @@ fn a_copy_that_gives_way_keeps_twice_the_writers_speed() {
     busy.report_waits();
     let took = busy.copy(2 * ROW_BYTES);
     assert!(took < 1000, "{took}");
+}
+
+/// Its source may have left the range by then.
+#[test]
+fn a_read_that_is_held_back_ends_with_its_copy() {
+    let spent = |busy: &Busy| -> Duration {
+        let accounts = (1..=3).flat_map(|node| busy.cluster.report(node).cpu.spent);
+        accounts.filter(|(chore, _)| *chore == Chore::Copy).map(|(_, spent)| spent).sum()
+    };
+    let mut busy = Busy::filled();
+    busy.report_waits();
+    busy.cluster.begin_move(1, 1, 3, 4);
+    busy.write_until(10, |busy| busy.has_held_back(Chore::Copy));
+    // Just after a chunk, the next has long to wait.
+    let before = spent(&busy);
+    busy.write_until(10, |busy| spent(busy) > before + ms(1));
+    let since = busy.cluster.map().range(RangeId(1)).unwrap().movement.as_ref().unwrap().since;
+    busy.cluster.propose(1, Change::Cancel(RangeId(1), since));
+    let before = spent(&busy);
+    busy.write(10, 2000);
+    assert!(spent(&busy) < before + ms(1), "{:?} after {before:?}", spent(&busy));
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use tessera_map::{Change, Refusal, Step};
 use tessera_protocol::report::Event;
 
-use super::rejoin_rights::{is_refused, start_on_the_other_folder, stray, trust_after_the_wait};
+use super::rejoin_rights::{
+    is_refused, start_on_the_other_folder, stray, stray_and_lose, trust_after_the_wait,
+};
 use super::*;
 
 /// Reboots 3, whose disk has 1 as lost with a right to rejoin, once before and once after 1 is disowned by force. It
@@ -48,7 +50,7 @@ fn a_word_ends_the_wait_that_a_disowning_between_two_reboots_does_not() {
 #[test]
 fn a_disk_from_before_a_lost_members_return_waits_although_that_member_is_then_disowned() {
     let mut cluster = strict(&[1, 2, 3]);
-    stray(&mut cluster);
+    stray_and_lose(&mut cluster, asks_for_a_copy);
     cluster.back_up(3);
     let outage = cluster.cut(&[1, 2, 3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
     let absence = cluster.isolate(&[2]);

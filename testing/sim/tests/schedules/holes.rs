@@ -2,6 +2,18 @@
 //!
 //! That draft sent lists of dependencies and had rounds with a leader. Where a hole cannot arise
 //! among streams of notices and leaderless floors, its test says so and tells the nearest story.
+//!
+//! | hole | the weaker rule | what goes wrong | closed by |
+//! |---|---|---|---|
+//! | H1 | a generation retires once its own replicas have applied everything | another range of an attempt hears that it is gone, and takes it for invalid | R10, R12 |
+//! | H2 | a summary lists only the attempts that are remembered | its reader never learns that it missed the others | R13 |
+//! | H3 | one floor serves a whole range | a slow clock puts an attempt of the next generation under it | a floor for each generation |
+//! | H4 | a forgotten timestamp is no longer witnessed | a later attempt is ordered before one that has been applied | R12 |
+//! | H5 | an attempt is known by its id alone | it is recovered among nodes that never voted for it | every message names the generation |
+//! | H6 | any replica that is further on may give a copy | the receiver loses what only it had applied | R11 |
+//! | H7 | a node that gets a range back starts afresh | it speaks as if nothing had happened there | R15 |
+//! | H8 | a timestamp that is witnessed through a decision stays in memory | after a crash the witness votes below it | R3, and again R14 |
+//! | H9 | a replica always waits for its certificate | the witnesses have forgotten the attempt, and it waits for ever | R13 |
 
 use tessera_map::{Change, Step};
 use tessera_model::{Key, RangeId};

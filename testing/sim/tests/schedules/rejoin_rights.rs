@@ -10,9 +10,14 @@ use super::*;
 
 /// Starts 1 on an empty folder, and keeps its own as the backup. Returns what holds up the refill of range 1.
 pub fn stray(cluster: &mut Script) -> RuleId {
+    stray_and_lose(cluster, asks_for_help)
+}
+
+/// The same, where only these of the range's messages are lost.
+pub fn stray_and_lose(cluster: &mut Script, is_lost: fn(&Message) -> bool) -> RuleId {
     let range = cluster.map().range(RangeId(1)).unwrap().current[0].id;
     let slow_copy = cluster.discard_messages(move |_, message| {
-        asks_for_help(message) && matches!(message, Message::Range(generation, _) if *generation == range)
+        is_lost(message) && matches!(message, Message::Range(generation, _) if *generation == range)
     });
     cluster.kill(1);
     cluster.back_up(1);
@@ -91,7 +96,7 @@ fn a_reboot_during_a_refill_waits_for_nobody_while_the_replacement_has_run_all_a
 fn a_disk_from_before_a_lost_members_return_does_not_go_on_without_it() {
     for replacement_runs in [false, true] {
         let mut cluster = strict(&[1, 2, 3]);
-        stray(&mut cluster);
+        stray_and_lose(&mut cluster, asks_for_a_copy);
         cluster.back_up(3);
         let outage = cluster.cut(&[1, 2, 3], &[4, 5, 6, 7, 8, 9, 10, 11, 12]);
         let absence = cluster.isolate(&[2]);
@@ -156,7 +161,7 @@ fn an_old_copy_of_a_lost_disk_is_still_found_out() {
 #[test]
 fn a_condemned_disk_is_taken_back_only_when_a_range_needs_it() {
     let mut cluster = strict(&[1, 2, 3]);
-    let slow_copy = cluster.discard_messages(|_, message| asks_for_help(message));
+    let slow_copy = cluster.discard_messages(|_, message| asks_for_a_copy(message));
     cluster.expect_set_aside(1);
     cluster.propose(OPERATOR, Change::Condemn(NodeId(1)));
     cluster.run_for(ms(5000));
@@ -473,7 +478,7 @@ fn an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_dis
         let mut cluster = strict(&[1, 2, 3]);
         cluster.run_for(ms(10));
         cluster.swap_machines(1);
-        stray(&mut cluster);
+        stray_and_lose(&mut cluster, asks_for_a_copy);
         cluster.back_up(3);
         cluster.isolate(&[1, 2, 3]);
         cluster

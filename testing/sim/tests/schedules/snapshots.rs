@@ -319,3 +319,19 @@ fn a_snapshot_is_refused_before_the_upgrade_is_finalized() {
     assert_eq!(cluster.await_snapshot(snapshot), Err(SnapshotFailure::OldVersion));
     cluster.finish();
 }
+
+/// `V5-one-caller-takes-all`. It asks through two nodes in turn.
+#[test]
+fn a_caller_takes_only_half_of_the_pins_that_others_leave() {
+    let mut cluster = cluster(ONE);
+    let opened = ["greedy", "second", "third", "greedy"].map(|caller| {
+        let open = |turn: &u32| {
+            let snapshot = cluster.begin_snapshot_as(caller, 7 + turn % 2, HOUR);
+            let opening = cluster.await_snapshot(snapshot);
+            opening.inspect_err(|failure| assert_eq!(*failure, SnapshotFailure::TooMany)).is_ok()
+        };
+        (0..70).take_while(open).count()
+    });
+    assert_eq!(opened, [32, 16, 8, 0]);
+    cluster.finish();
+}

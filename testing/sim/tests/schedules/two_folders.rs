@@ -8,7 +8,8 @@ use tessera_protocol::disk::Headroom;
 use tessera_protocol::message::ToProposer;
 
 use super::rejoin_rights::{
-    is_refused, run_to_stage, start_on_the_other_folder, stray, three_nodes, unattended_with_anchors,
+    is_refused, run_to_stage, start_on_the_other_folder, stray, stray_and_lose, three_nodes,
+    unattended_with_anchors,
 };
 use super::*;
 
@@ -252,7 +253,7 @@ fn a_system_range_of_three_among_four_nodes_outlasts_a_dead_disk_at_each_step_of
         cluster.commit(1, &["k0"]);
         let system = cluster.map().system_range().id;
         let slow_copies = cluster.discard_messages(|_, message| asks_for_help(message));
-        stray(&mut cluster);
+        stray_and_lose(&mut cluster, asks_for_a_copy);
         cluster.lift(slow_copies);
         run_to_stage(&mut cluster, system, stage);
         cluster.destroy(dead);

@@ -512,7 +512,7 @@ fn flood_within_the_account(value_bytes: usize) -> Script {
     cluster
 }
 
-/// See `journal/bug-bounds-add-up.md`.
+/// See `journal/bugs/bounds-add-up.md`.
 #[test]
 fn a_flood_of_small_shares_stays_within_a_few_times_the_account() {
     let mut cluster = flood_within_the_account(800);

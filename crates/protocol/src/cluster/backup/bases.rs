@@ -70,6 +70,10 @@ impl Backup {
 }
 
 impl Reading {
+    fn awaits(&self, id: ReadId) -> bool {
+        matches!(self.stage, Stage::Reading(awaited) if awaited == id)
+    }
+
     /// `None` unless the rows have been there all along, and are still sound.
     fn replica<'a>(&self, context: &Context, replicas: &'a Replicas) -> Option<&'a Replica> {
         replicas
@@ -116,6 +120,16 @@ impl Bases {
         });
     }
 
+    /// Whether a read that the CPU budget has held back is still to be made. If not, the next turn sees to its base.
+    pub fn confirm_read(&mut self, context: &Context, replicas: &Replicas, id: ReadId) -> bool {
+        let Some(reading) = self.0.iter_mut().find(|it| it.awaits(id)) else { return false };
+        let has_rows = reading.replica(context, replicas).is_some();
+        if !has_rows {
+            reading.stage = Stage::Waiting(Position::default());
+        }
+        has_rows
+    }
+
     pub fn on_chunk(
         &mut self,
         context: &mut Context,
@@ -123,8 +137,7 @@ impl Bases {
         rows: Vec<(Cell, Row)>,
         cursor: Option<Cell>,
     ) {
-        let is_awaited = |it: &&mut Reading| matches!(it.stage, Stage::Reading(awaited) if awaited == id);
-        let Some(Reading { request, stage, .. }) = self.0.iter_mut().find(is_awaited) else { return };
+        let Some(Reading { request, stage, .. }) = self.0.iter_mut().find(|it| it.awaits(id)) else { return };
         let (values, outcomes) = (&request.span, request.span.listing());
         let covered = Span {
             start: request.cursor.as_ref().map_or_else(|| values.start.clone(), Cell::listed),

@@ -4,7 +4,7 @@
 //! to the same bound, so none is elected. A fence is for ever, so it goes by the median of the clocks, and never by the node's own.
 //!
 //! After most clocks were set back, timestamps lead them for long, and ticks go by those. A node learns of that from its replicas,
-//! or else from any peer, since the holders of an idle range may have seen no such timestamp (`journal/ticks.md`).
+//! or else from any peer, since the holders of an idle range may have seen no such timestamp (`journal/decisions/ticks.md`).
 
 use tessera_model::{Instant, Span, Timestamp};
 

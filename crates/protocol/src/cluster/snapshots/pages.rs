@@ -107,7 +107,7 @@ impl Pages {
         self.last_read += 1;
         let (id, limits) = (ReadId(self.last_read), &context.limits);
         self.reads.insert(id, Read { asker, pin, span: selection.span.clone(), standing, is_large });
-        let page_bytes = if is_large { limits.pinned_page_bytes() } else { limits.light_bytes() };
+        let page_bytes = if is_large { limits.chunk_bytes } else { limits.light_bytes() };
         let read =
             PinRead { id, pin, selection, age, corrections, page_bytes, work_bytes: limits.chunk_bytes };
         let work = ReadWork::Pinned(Box::new(read));

@@ -95,7 +95,7 @@ impl Pins {
     ) {
         if context.node.headroom < Headroom::Ample {
             return tell(context, from, id, AboutSnapshot::DiskShort);
-        } else if self.all.len() >= PINS_MAX && !self.all.contains_key(&id) {
+        } else if !self.all.contains_key(&id) && !self.has_room_for(id) {
             return tell(context, from, id, AboutSnapshot::TooMany);
         }
         let pin = self.all.entry(id).or_insert_with(|| Pin {
@@ -109,6 +109,11 @@ impl Pins {
         if pin.time().is_none() {
             pin.probe(context);
         }
+    }
+
+    /// A caller gets another only while it has fewer than are free. So it takes at most half of what the others leave.
+    fn has_room_for(&self, id: SnapshotId) -> bool {
+        self.all.keys().filter(|other| other.caller() == id.caller()).count() < PINS_MAX - self.all.len()
     }
 
     pub fn on_cut(&mut self, context: &mut Context, from: NodeId, id: SnapshotId, time: Timestamp, age: Age) {

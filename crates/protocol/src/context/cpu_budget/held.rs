@@ -79,8 +79,7 @@ impl Context {
             Completion::Recalled(_, Some(block)) => (Chore::Blocks, block.weight()),
             &Completion::PinRead { work_bytes, .. } => (Chore::Scan, work_bytes),
             Completion::Scanned(read, pages) if self.scans.is_open(*read) => {
-                let rows = pages.iter().flat_map(|page| &page.rows);
-                match rows.map(|(key, row)| key.len() + row.value.len()).sum() {
+                match pages.iter().map(|page| page.rows.totals().bytes).sum() {
                     bytes if bytes > self.limits.light_bytes() => (Chore::Scan, bytes),
                     _ => return,
                 }

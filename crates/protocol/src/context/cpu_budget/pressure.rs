@@ -12,9 +12,8 @@ use crate::context::gauges::moving_mean;
 
 /// Of a core. Chores get this much however long transactions wait.
 pub(super) const SHARE_MIN: f64 = 0.1;
-/// The same for large reads, and for each of a node's lanes. They also hold up writers in a way that no wait here shows.
+/// The same for large reads, and for each of a node's lanes.
 const LARGE_READS_SHARE_MIN: f64 = 0.05;
-const LARGE_READS_SHARE_MAX: f64 = 0.1;
 /// A hop passes about so many threads that each wait for a core.
 const THREADS_PER_HOP: u32 = 2;
 
@@ -78,8 +77,7 @@ impl Pressure {
         if !self.has_had_transaction && (now >= until || self.transactions_until == Instant::default()) {
             return f64::INFINITY;
         }
-        let share = timing.easy_wait_for_large_reads().div_duration_f64(self.wait()).powi(2);
-        share.clamp(LARGE_READS_SHARE_MIN, LARGE_READS_SHARE_MAX)
+        timing.easy_wait_for_large_reads().div_duration_f64(self.wait()).powi(2).max(LARGE_READS_SHARE_MIN)
     }
 
     fn share_at(&self, wait: Duration, now: Instant, timing: &Timing) -> f64 {
@@ -142,8 +140,8 @@ mod tests {
         };
         assert_eq!(share_after(10, false, 0), f64::INFINITY);
         assert_eq!(share_after(1000, true, 900_000), LARGE_READS_SHARE_MIN);
-        assert_eq!(share_after(1000, true, 0), LARGE_READS_SHARE_MAX);
-        assert_eq!(share_after(1000, false, 0), LARGE_READS_SHARE_MAX);
+        assert!(share_after(1000, true, 100) > 4.0);
+        assert_eq!(share_after(1000, false, 900_000), LARGE_READS_SHARE_MIN);
         assert_eq!(share_after(1000, false, 900_000), f64::INFINITY);
     }
 

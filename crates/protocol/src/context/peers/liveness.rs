@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use tessera_model::Instant;
+use tessera_model::{Instant, Timestamp};
 
 use crate::Timing;
-use crate::context::gauges::Lag;
+use crate::context::gauges::{Lag, Quickest};
 use crate::format::message::Probe;
 
 /// A peer that talks but does not echo is either busy or cannot hear us. It gets this many times as long,
@@ -30,6 +30,7 @@ pub(crate) struct Liveness {
     turned_away_at: Option<Instant>,
     /// As its last packet said.
     lag: Lag,
+    quickest: Quickest,
     /// When it was last sent a packet.
     written_at: Instant,
 
@@ -66,6 +67,11 @@ impl Liveness {
         }
     }
 
+    /// For how long a packet that has just come has waited on its way.
+    pub fn time_transit(&mut self, sent: Timestamp, now: Instant) -> Option<Duration> {
+        self.quickest.note(sent, now)
+    }
+
     pub fn on_lag(&mut self, lag: Duration, now: Instant, timing: &Timing) {
         self.lag.set(lag, now, timing);
     }
@@ -90,6 +96,7 @@ impl Liveness {
             (self.earlier_round_trip, self.measured_at) = (self.round_trip, now);
         }
         self.round_trip = now - probe.sent_at;
+        self.quickest.on_echo(self.round_trip);
     }
 
     pub fn set_votes_late(&mut self, late: bool) {

@@ -51,6 +51,12 @@ impl Index {
         if self.places[place].is_empty() { Err(Vacancy(place)) } else { Ok(self.places[place].slot) }
     }
 
+    /// The slot that a search will most likely find. It looks at none.
+    #[inline(always)]
+    pub fn likely(&self, hash: u32) -> Option<SlotId> {
+        self.find(hash, |_| true).ok()
+    }
+
     fn insert(&mut self, hash: u32, slot: SlotId) {
         self.fill(Vacancy(self.probe(hash, Entry::is_empty)), hash, slot);
     }

@@ -124,9 +124,13 @@ impl Slots {
     }
 
     #[inline]
-    pub fn find(&self, owner: Owner, cell: CellView) -> Option<SlotId> {
-        let table = self.table(owner.lane());
-        table.find_hashed(owner.tenant, table.warm_hash(cell), cell)
+    pub fn find_all<'a>(
+        &self,
+        owner: Owner,
+        cells: impl Iterator<Item = CellView<'a>>,
+        found: &mut Vec<Option<SlotId>>,
+    ) {
+        self.table(owner.lane()).find_all(owner.tenant, cells, found);
     }
 
     pub fn pin_body(&mut self, owner: Owner, body: &Body, footprint: &mut Footprint) {

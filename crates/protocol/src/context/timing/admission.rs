@@ -28,7 +28,7 @@ impl Timing {
 
     /// No node or range is thought crowded by a call that took less, if its caller waits so long. A window that closes
     /// while the cluster could carry the load leaves it a backlog that only grows. Where packets are what
-    /// fills a node, a call takes several rounds however few there are (journal/small-servers.md).
+    /// fills a node, a call takes several rounds however few there are (journal/decisions/small-servers.md).
     pub(crate) fn allowed_time(&self, timeout: Option<Duration>) -> Duration {
         let timeout = timeout.unwrap_or_default();
         (timeout / 8).min(self.stall_age()).max((self.round * 6).min(timeout / 2))

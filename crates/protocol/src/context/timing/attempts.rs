@@ -56,8 +56,9 @@ impl Timing {
     }
 
     /// How old a star is when its coordinator does without all its delegates, which costs the hub many messages for each rider.
-    pub(crate) fn star_patience(&self, hub_lag: Duration) -> Duration {
-        self.vote_patience().max(self.round * 8) + hub_lag * 4
+    /// A gatherer's usual round says nothing of a busy hub.
+    pub(crate) fn star_patience(&self, hub_lag: Duration, decision_took: Duration) -> Duration {
+        (self.vote_patience().max(self.round * 8) + hub_lag * 4).max(decision_took.saturating_mul(3))
     }
 
     /// How much longer a star's spokes leave it alone than the replicas of its hub do.

@@ -12,7 +12,7 @@ impl Timing {
 
     /// The same for large reads, which their callers never stop asking for.
     pub(crate) fn easy_wait_for_large_reads(&self) -> Duration {
-        self.easy_wait() / 4
+        self.easy_wait() / 6
     }
 
     /// A node is full once its hops have waited this long on average, for about [`Self::fullness_memory`].

@@ -30,8 +30,8 @@ impl Limits {
 
     /// How much the account may hold if this share is to join it. A flood of one size leaves room for smaller shares.
     fn bulk_room(&self, share: &Share) -> usize {
-        match share.bytes_per_rider() {
-            _ if share.is_large() => self.bulk_bytes,
+        match bytes_per_rider(share) {
+            _ if is_large(share) => self.bulk_bytes,
             bytes if bytes > SMALL_BYTES_MAX => self.bulk_bytes + self.bulk_bytes / 4,
             _ => self.bulk_bytes * 2,
         }
@@ -43,14 +43,12 @@ impl Limits {
     }
 }
 
-impl Share {
-    pub(crate) fn is_large(&self) -> bool {
-        self.bytes_per_rider() > MEDIUM_BYTES_MAX
-    }
+pub(crate) fn is_large(share: &Share) -> bool {
+    bytes_per_rider(share) > MEDIUM_BYTES_MAX
+}
 
-    fn bytes_per_rider(&self) -> usize {
-        self.body.weight() / self.body.rider_count()
-    }
+fn bytes_per_rider(share: &Share) -> usize {
+    share.body.weight() / share.body.rider_count()
 }
 
 /// What a replica takes although its node's account is full. It may be full of smaller attempts, or of those that another
@@ -81,12 +79,12 @@ impl Reserve {
             return true;
         }
         // The draw is for those that a period has room for only one or a few of.
-        if share.bytes_per_rider() <= SMALL_BYTES_MAX {
+        if bytes_per_rider(share) <= SMALL_BYTES_MAX {
             self.renew(context, period(context, share.id));
             return spend(&mut self.small_bytes, SMALL_ALLOWANCE, share);
         }
         let is_drawn = self.is_drawn(context, share);
-        if share.is_large() {
+        if is_large(share) {
             is_drawn || is_room_free(context, share, last_large())
         } else {
             is_drawn || spend(&mut self.medium_bytes, context.limits.medium_allowance(), share)
@@ -133,7 +131,7 @@ struct Draw {
 impl Draw {
     /// Enters the share's route for the next draw, and says whether the share is the prize of the last.
     fn enter(&mut self, period: u128, share: &Share) -> bool {
-        let entrant = FixedState::default().hash_one((&share.route[..], share.is_large()));
+        let entrant = FixedState::default().hash_one((&share.route[..], is_large(share)));
         let lot = (FixedState::default().hash_one((entrant, period)), entrant);
         self.lowest = Some(self.lowest.map_or(lot, |lowest| lowest.min(lot)));
         self.winner.take_if(|winner| *winner == entrant).is_some()

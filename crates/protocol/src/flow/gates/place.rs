@@ -77,10 +77,16 @@ impl PlaceView<'_> {
         matches!(self, Self::Range(range) if !majority(range.replicas(), keeps_up))
     }
 
-    /// A range may have hundreds of strangers, but only a few replicas, whose own clients would otherwise starve.
+    /// A range may have hundreds of strangers, but only a few replicas, whose own clients would otherwise starve. A hot key
+    /// has only a few gatherers too, and a smaller window would send it emptier stars and not fewer.
     pub fn least_window(self, context: &Context) -> usize {
+        let has_hot_key =
+            |range: &Range| context.map.hot_keys().iter().any(|hot| range.span.contains(&hot.key));
         match self {
-            Self::Range(range) if range.replicas().contains(&context.me) => OWN_WINDOW_MIN,
+            Self::Range(range) if range.replicas().contains(&context.me) || has_hot_key(range) => {
+                OWN_WINDOW_MIN
+            }
+            Self::Tally(key) if context.map.gatherers_of(key) > 0 => OWN_WINDOW_MIN,
             _ => 1,
         }
     }

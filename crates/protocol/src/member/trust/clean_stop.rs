@@ -1,4 +1,6 @@
 //! Leaving a [token](crate::format::trust::token) at a clean stop, and using it up after the next start (R14).
+//!
+//! A node that is stopped within four seconds of its start first waits for that proof, so that it can leave the next token.
 
 use std::time::Duration;
 

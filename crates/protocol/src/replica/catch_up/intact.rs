@@ -4,6 +4,10 @@
 //! count for nothing. But below the floors that the replica has reached, only their exceptions can be missing. Those that the copy lacks too
 //! will be applied here, and logged. The copy brings the writes of the others (`late_effects.rs`), which are logged before it.
 //! A replica that has missed the end of a generation goes by the floors that its stale rows had reached.
+//!
+//! A voter that takes a copy waits until a quorum has reached its end, and its old stretch counts once its sums are proved.
+//! The others keep the writes of former exceptions while a holder lacks them, through any change of the range. A learner
+//! that waits for the others' marks gives up only on replicas that are absent, convicted or far behind.
 
 use std::collections::{BTreeMap, BTreeSet};
 

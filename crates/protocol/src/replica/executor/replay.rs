@@ -10,6 +10,7 @@ use super::{Executor, met_rows};
 use crate::context::Context;
 use crate::context::journal::Fact;
 use crate::context::report::Event;
+use crate::context::slots::SLOTS_AHEAD;
 use crate::format::attempt::Effect;
 use crate::format::disk::Write;
 use crate::format::seal::{Met, MetRows};
@@ -44,8 +45,10 @@ impl Executor {
         let (mut met, mut unsummed, mut has_tallies) = (MetRows::new(), Unsummed::default(), false);
         let place = Place::of(effect.id, effect.at);
         let position = context.journal.open_position();
+        let mut slots = Vec::with_capacity(SLOTS_AHEAD);
+        context.slots.find_all(self.owner, effect.writes.iter().map(|write| write.cell), &mut slots);
         effect.writes = effect.writes.with_sums(|version, write| {
-            let (key, slot) = (write.cell.key(), context.slots.find(self.owner, write.cell));
+            let (key, slot) = (write.cell.key(), slots[met.len()]);
             met.push(slot.map_or(Met::UNKNOWN, |slot| context.slots[slot].met()));
             has_tallies |= write.delta.is_some();
             let sum = write.delta.and_then(|delta| {

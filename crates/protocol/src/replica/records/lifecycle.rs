@@ -5,6 +5,7 @@ use tessera_model::{GenerationId, Timestamp};
 use super::{Applied, Contradiction, Record, Records, Siblings, sibling_holders};
 use crate::context::journal::Fact;
 use crate::context::{Context, Task};
+use crate::flow::admission::bulk;
 use crate::format::attempt::{Decision, Effect, Ruling, Share, ShareId, ShortEffect};
 use crate::format::check::Check;
 use crate::format::message::{Message, ToShare};
@@ -93,7 +94,7 @@ impl Records {
         let record = record.expect("the attempt has a record");
         let is_new = record.share.is_none();
         if is_new {
-            if share.is_large() {
+            if bulk::is_large(&share) {
                 self.last_large = Some(share.id);
             }
             record.grow(context, share.weight());
@@ -227,7 +228,8 @@ impl Records {
             self.bodies -= usize::from(record.share.is_some());
             context.memory.refund(record.bytes as usize);
             context.memory.computed_bytes -= record.computed_bytes as usize;
-            context.memory.drop_later(record);
+            // A replay makes and drops a block's records in one turn, so they are warm, and the next block needs as many.
+            if record.share.is_some() { context.memory.drop_later(record) } else { record.recycle(context) }
         }
         if self.finished_in_full.capacity() > 8 * self.finished_in_full.len().max(16) {
             self.finished_in_full.shrink_to(2 * self.finished_in_full.len());

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tempfile::TempDir;
+use tessera_format::disk::{BulkWork, Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, CopyId, Key, Position, RequestId, Row, Span, Uuid, Value, Version};
-use tessera_protocol::disk::{BulkWork, Completion, Met, ReadId, ReadWork, StoreBatch, StoreEdit, Writes};
 
 use super::*;
 use crate::{Options, Store, folder};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use tempfile::TempDir;
+use tessera_format::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
 use tessera_model::{Cell, Key, Span, Value, Version};
-use tessera_protocol::disk::{Completion, ReadId, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes};
 
 use super::*;
 use crate::{Options, Store};

@@ -7,10 +7,10 @@ use fastrand::Rng;
 use rocksdb::DB;
 use tempfile::TempDir;
 use tessera_budget::Work;
-use tessera_model::{Cell, CopyId, Key, RequestId, Span, Uuid, Value, Version};
-use tessera_protocol::disk::{
+use tessera_format::disk::{
     BulkWork, Completion, ReadId, ReadWork, ScanBudget, ScanRead, StoreBatch, StoreEdit, Writes,
 };
+use tessera_model::{Cell, CopyId, Key, RequestId, Span, Uuid, Value, Version};
 
 use super::*;
 use crate::tables::{FOLDER, TableFiles, path_of};

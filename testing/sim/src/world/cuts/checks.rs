@@ -1,6 +1,8 @@
 //! Every mark, slice, base and "now" is compared with the ledger of all writes, whose sums are in the order of their versions.
 
-use tessera_changelog::Slice;
+use std::ops::Range;
+
+use tessera_changelog::{MemoryFiles, Slice};
 use tessera_model::{Answer, Cell, CellView, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Region};
 use tessera_protocol::disk::StoreEdit;
@@ -46,8 +48,34 @@ impl World {
         Ok(())
     }
 
+    /// C4: all that a machine's log vouches for, though others ship most of it.
+    pub fn watch_log(&mut self, id: MachineId, log: &MemoryFiles) -> Checked {
+        // A node that a removed one has deceived has a false log until it knows, and is kept from shipping it.
+        if self.archive.removals > 0 || !self.has_ledger() {
+            return Ok(());
+        }
+        let parked = |name, place: Range<u64>| {
+            let bytes = self.archive.parked.get(&(id, name));
+            bytes.and_then(|it| it.get(place.start as usize..place.end as usize)).unwrap_or_default().to_vec()
+        };
+        // A log that has been harmed may fail.
+        for slice in log.all_slices(u64::MAX, parked).unwrap_or_default() {
+            self.count("watched", "logged-slices", 1);
+            self.compare_slice(id, &slice)?;
+        }
+        Ok(())
+    }
+
     /// C5.
-    pub(super) fn watch_slice(&mut self, id: MachineId, Slice { region, writes }: &Slice) -> Checked {
+    pub(super) fn watch_slice(&mut self, id: MachineId, slice: &Slice) -> Checked {
+        if self.has_ledger() {
+            self.count("watched", "slices", 1);
+            self.count("watched", "shipped-writes", slice.writes.iter().len() as u64);
+        }
+        self.compare_slice(id, slice)
+    }
+
+    fn compare_slice(&self, id: MachineId, Slice { region, writes }: &Slice) -> Checked {
         if !self.has_ledger() {
             return Ok(());
         }
@@ -58,8 +86,6 @@ impl World {
             return Err(Breach::new("false slice", format!("{id} has the wrong expiry in {line:?}")));
         }
         let writes = writes.to_vec();
-        self.count("watched", "slices", 1);
-        self.count("watched", "shipped-writes", writes.len() as u64);
         let cells = self.monitor.ledger.iter().filter(|(cell, _)| region.span.contains(cell.key()));
         let all = cells
             .flat_map(|(cell, past)| past.iter().map(move |(version, (value, _))| (*version, cell, value)));

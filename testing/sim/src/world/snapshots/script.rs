@@ -14,8 +14,12 @@ use crate::id::MachineId;
 impl Script {
     /// Asks for a snapshot of all keys, and does not wait.
     pub fn begin_snapshot(&mut self, machine: u32, lifetime: Duration) -> usize {
+        self.begin_snapshot_as("", machine, lifetime)
+    }
+
+    pub fn begin_snapshot_as(&mut self, caller: &'static str, machine: u32, lifetime: Duration) -> usize {
         let number = self.world.readers.all.len();
-        self.world.readers.all.push(Reader::default());
+        self.world.readers.all.push(Reader { caller, ..Reader::default() });
         self.world.ask_about_snapshot(
             MachineId(machine),
             number,

@@ -124,6 +124,29 @@ fn a_log_does_not_vouch_for_a_stuck_attempt_whose_writes_its_copy_does_not_bring
     }
 }
 
+/// `C4-retired-exceptions-count-as-applied`. The straggler is told that others have shipped those times, so only its log shows
+/// what it would ship.
+#[test]
+fn nor_does_the_log_of_one_of_five_replicas_that_has_missed_a_split() {
+    for victim in 1..=5 {
+        let plan = plan(&[&[1, 2, 3, 4, 5], &[4, 5, 6]]);
+        let mut cluster = opened(Plan { versions: tessera_sim::Versions::Previous, ..plan });
+        cluster.start_backup(OPERATOR, TICK);
+        let parts = cluster.discard_messages(|_, message| {
+            matches!(message, Message::Share(_, ToShare::Part(..))) || gives_part(message)
+        });
+        add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+        write(&mut cluster);
+        cluster.kill(victim);
+        cluster.lift(parts);
+        split(&mut cluster);
+        assert!(cluster.count(Event::FloorWithExceptions) > 0);
+        cluster.start(victim);
+        cluster.run_until(|cluster| cluster.report(victim).counters.get(Event::CopyInstalled) == 2);
+        finish_without_a_gap(cluster);
+    }
+}
+
 /// 3 goes down beside a stuck attempt, and its log alone has some of the times since.
 fn with_the_third_away() -> Script {
     let mut cluster = without_backlogs(|_| ());

@@ -210,6 +210,12 @@ final class Call<A> implements Sending.Listener {
    */
   private Link choose() {
     Routing routing = cluster.routing();
+    if (open.isEmpty() && failedAt.isEmpty() && cluster.usesPairs()) {
+      Link link = routing.coordinatorOfPair(request.written());
+      if (link != null && link.standing() == Standing.TRUSTED) {
+        return link;
+      }
+    }
     List<List<Link>> tiers =
         request.asksForMap()
             ? List.of(informants)

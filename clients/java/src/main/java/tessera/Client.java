@@ -27,9 +27,9 @@ import tessera.v1.TransactResponse;
  * The client of Tessera. Make one for the process, and share it between threads: calls that are
  * open at the same time share a stream to each node, and travel in batches.
  *
- * <p>A transaction goes to a replica of its home key. If that node is silent, broken or refuses, it
- * goes to another under the same id, so it still runs at most once. A {@link TesseraException} says
- * whether it may have. That holds for a call whose thread is interrupted too.
+ * <p>A transaction goes to a replica of one of its keys. If that node is silent, broken or refuses,
+ * it goes to another under the same id, so it still runs at most once. A {@link TesseraException}
+ * says whether it may have. That holds for a call whose thread is interrupted too.
  */
 public final class Client implements AutoCloseable {
   private final Cluster cluster;

@@ -40,6 +40,8 @@ final class Cluster {
 
   private static final long LANDMARK_PATIENCE = SECOND;
 
+  private static final int PAIRED_CALLS_MIN = 8;
+
   final EventLoop loop;
   final Dialer dialer;
   final Pace pace;
@@ -132,6 +134,14 @@ final class Cluster {
 
   void leave(Call<?> call) {
     calls.remove(call);
+  }
+
+  /**
+   * With fewer calls open, each keeps to its home: it needs no other connection, and a busy payer
+   * keeps one coordinator.
+   */
+  boolean usesPairs() {
+    return calls.size() >= PAIRED_CALLS_MIN;
   }
 
   Metadata headers() {

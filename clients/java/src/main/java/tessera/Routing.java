@@ -31,6 +31,9 @@ final class Routing {
   /** Picks those, so that each process keeps to a few nodes, and not all to the same. */
   private static final int LOT = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+  /** With more, the transactions of one pair seldom come close enough to share an attempt. */
+  private static final int PAIRED_RANGES_MAX = 32;
+
   final long epoch;
   final List<Link> nodes = new ArrayList<>();
   final List<Link> seeds = new ArrayList<>();
@@ -82,8 +85,27 @@ final class Routing {
   }
 
   List<Link> replicasOf(ByteString key) {
+    return replicas.get(rangeOf(key));
+  }
+
+  /**
+   * Returns the node at which all clients' writes to two ranges meet, whichever is their home, and
+   * so share attempts. Takes two keys in order, or none. Returns null unless they are in two
+   * ranges.
+   */
+  Link coordinatorOfPair(List<ByteString> ends) {
+    if (ends.isEmpty() || starts.size() > PAIRED_RANGES_MAX) {
+      return null;
+    }
+    int low = rangeOf(ends.get(0));
+    int high = rangeOf(ends.get(1));
+    List<Link> links = low == high ? List.of() : replicas.get((low + high) % 2 == 0 ? low : high);
+    return links.isEmpty() ? null : links.get(0);
+  }
+
+  private int rangeOf(ByteString key) {
     int found =
         Collections.binarySearch(starts, key, ByteString.unsignedLexicographicalComparator());
-    return replicas.get(found >= 0 ? found : Math.max(0, -found - 2));
+    return found >= 0 ? found : Math.max(0, -found - 2);
   }
 }

@@ -2,9 +2,11 @@ package tessera;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tessera.v1.Add;
@@ -34,6 +36,9 @@ public final class Transaction {
   private ByteString home = ByteString.EMPTY;
 
   private boolean writes;
+
+  /** The least and the greatest key that is written, or none. */
+  private List<ByteString> written = List.of();
 
   /** Begins one that gets a fresh id each time that it is run, at home on its first written key. */
   public Transaction() {
@@ -252,7 +257,7 @@ public final class Transaction {
           problem.formatted(body.getSerializedSize(), REQUEST_BYTES_MAX));
     }
     ByteString key = chosen == null ? home : chosen.homeKey();
-    return new Request<>(StoreGrpc.getTransactMethod(), body, key, chosen, isInDoubt);
+    return new Request<>(StoreGrpc.getTransactMethod(), body, key, chosen, isInDoubt, written);
   }
 
   private Transaction guard(ByteString key, Guard.Builder test) {
@@ -267,7 +272,13 @@ public final class Transaction {
     if (!writes) {
       home = key;
       writes = true;
+      written = List.of(key, key);
     }
+    var order = ByteString.unsignedLexicographicalComparator();
+    written =
+        List.of(
+            Comparators.min(written.get(0), key, order),
+            Comparators.max(written.get(1), key, order));
     return operation(key, operation);
   }
 

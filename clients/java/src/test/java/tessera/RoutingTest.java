@@ -1,0 +1,26 @@
+package tessera;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.v1.RoutingResponse;
+
+class RoutingTest {
+  /** The Rust and Go clients have the same cases. */
+  @ParameterizedTest
+  @CsvSource({"32,0001,0003x,1", "32,0002,0001,2", "32,0001,0001x,-1", "33,0001,0002,-1"})
+  void pairOfRangesHasTheCoordinatorOfOne(int ranges, String payer, String payee, int node) {
+    var told = RoutingResponse.newBuilder().setRanked(true);
+    for (int number = 0; number < ranges; number++) {
+      told.addNodesBuilder().setClientAddress("n" + number);
+      var start = ByteString.copyFromUtf8("%04d".formatted(number));
+      told.addRangesBuilder().setStart(start).addReplicas(number);
+    }
+    var routing = new Routing(told.build(), List.of(), name -> new Link(null, name.address()));
+    var request = new Transaction().get("9").add(payer, -1).add(payee, 1).seal();
+    assertEquals(node, routing.nodes.indexOf(routing.coordinatorOfPair(request.written())));
+  }
+}

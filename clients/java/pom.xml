@@ -4,7 +4,7 @@
 
   <groupId>example.tessera</groupId>
   <artifactId>tessera-client</artifactId>
-  <version>0.10.0</version>
+  <version>0.11.0</version>
   <description>The Java client of Tessera, a strictly serializable key-value store</description>
 
   <properties>

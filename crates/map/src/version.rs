@@ -23,11 +23,12 @@ pub enum ClusterVersion {
     V8 = 8,
     V9 = 9,
     V10 = 10,
+    V11 = 11,
 }
 
 impl ClusterVersion {
     /// The newest that this build knows, at which new clusters begin.
-    pub const NEWEST: Self = Self::V10;
+    pub const NEWEST: Self = Self::V11;
     /// The oldest at which a cluster serves.
     pub const OLDEST: Self = Self::V9;
 
@@ -36,7 +37,9 @@ impl ClusterVersion {
     }
 
     pub fn numbered(number: u32) -> Option<Self> {
-        [Self::V7, Self::V8, Self::V9, Self::V10].into_iter().find(|version| version.number() == number)
+        [Self::V7, Self::V8, Self::V9, Self::V10, Self::V11]
+            .into_iter()
+            .find(|version| version.number() == number)
     }
 
     pub const fn number(self) -> u32 {
@@ -64,6 +67,8 @@ pub(crate) struct Extension {
     pub v9: Option<V9>,
     /// Never without `v9`.
     pub v10: Option<V10>,
+    /// Never without `v10`.
+    pub v11: Option<V11>,
 }
 
 /// What version 8 adds to the header.
@@ -97,7 +102,7 @@ impl V9 {
     }
 }
 
-/// What version 10 adds to the header. It may gain fields until that version is released.
+/// What version 10 adds to the header.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct V10 {
     /// The first epoch of this version.
@@ -123,6 +128,20 @@ impl V10 {
     }
 }
 
+/// What version 11 adds to the header. It may gain fields until that version is released.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct V11 {
+    /// The first epoch of this version.
+    pub since: Epoch,
+}
+
+impl V11 {
+    /// As a new cluster has it, and one that has just been upgraded.
+    pub fn since(since: Epoch) -> Self {
+        Self { since }
+    }
+}
+
 /// The first two variants have the bytes of an `Option<Epoch>`, which is all that version 7 reads in this place.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
@@ -133,6 +152,7 @@ enum Encoded {
     V8Revoked(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked),
     V9(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked, V9),
     V10(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked, V9, V10),
+    V11(Option<Epoch>, V8, Option<Arc<Restored>>, Revoked, V9, V10, V11),
 }
 
 impl From<Encoded> for Extension {
@@ -146,22 +166,35 @@ impl From<Encoded> for Extension {
                 (rezoned, Some(v8), restored, Some(revoked))
             }
             Encoded::V9(rezoned, v8, restored, revoked, v9) => {
-                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9), v10: None };
+                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9), v10: None, v11: None };
             }
             Encoded::V10(rezoned, v8, restored, revoked, v9, v10) => {
-                return Self { rezoned, v8: Some(v8), restored, revoked, v9: Some(v9), v10: Some(v10) };
+                return Self {
+                    rezoned,
+                    v8: Some(v8),
+                    restored,
+                    revoked,
+                    v9: Some(v9),
+                    v10: Some(v10),
+                    v11: None,
+                };
+            }
+            Encoded::V11(rezoned, v8, restored, revoked, v9, v10, v11) => {
+                let (v8, v9, v10, v11) = (Some(v8), Some(v9), Some(v10), Some(v11));
+                return Self { rezoned, v8, restored, revoked, v9, v10, v11 };
             }
         };
-        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default(), v9: None, v10: None }
+        Self { rezoned, v8, restored, revoked: revoked.unwrap_or_default(), v9: None, v10: None, v11: None }
     }
 }
 
 impl From<Extension> for Encoded {
-    fn from(Extension { rezoned, v8, restored, revoked, v9, v10 }: Extension) -> Self {
+    fn from(Extension { rezoned, v8, restored, revoked, v9, v10, v11 }: Extension) -> Self {
         match (v8, restored, v9) {
-            (Some(v8), restored, Some(v9)) => match v10 {
-                Some(v10) => Self::V10(rezoned, v8, restored, revoked, v9, v10),
-                None => Self::V9(rezoned, v8, restored, revoked, v9),
+            (Some(v8), restored, Some(v9)) => match (v10, v11) {
+                (Some(v10), Some(v11)) => Self::V11(rezoned, v8, restored, revoked, v9, v10, v11),
+                (Some(v10), None) => Self::V10(rezoned, v8, restored, revoked, v9, v10),
+                (None, _) => Self::V9(rezoned, v8, restored, revoked, v9),
             },
             (Some(v8), restored, None) if !revoked.is_empty() => {
                 Self::V8Revoked(rezoned, v8, restored, revoked)
@@ -192,6 +225,7 @@ impl Map {
         self.header.extension.v8.take_if(|_| version < ClusterVersion::V8);
         self.header.extension.v9.take_if(|_| version < ClusterVersion::V9);
         self.header.extension.v10.take_if(|_| version < ClusterVersion::V10);
+        self.header.extension.v11.take_if(|_| version < ClusterVersion::V11);
         self
     }
 
@@ -206,6 +240,9 @@ impl Map {
         }
         if version >= ClusterVersion::V10 {
             self.header.extension.v10.get_or_insert(V10::since(epoch, &self.header.settings));
+        }
+        if version >= ClusterVersion::V11 {
+            self.header.extension.v11.get_or_insert(V11::since(epoch));
         }
         Ok(())
     }
@@ -229,6 +266,7 @@ impl Map {
     #[inline]
     pub fn version_at(&self, epoch: Epoch) -> ClusterVersion {
         match self.header.extension {
+            Extension { v11: Some(V11 { since, .. }), .. } if since <= epoch => ClusterVersion::V11,
             Extension { v10: Some(V10 { since, .. }), .. } if since <= epoch => ClusterVersion::V10,
             Extension { v9: Some(V9 { since, .. }), .. } if since <= epoch => ClusterVersion::V9,
             Extension { v8: Some(V8 { since, .. }), .. } if since <= epoch => ClusterVersion::V8,

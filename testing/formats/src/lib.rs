@@ -22,11 +22,12 @@ use tessera_protocol::{Anchor, Author, Block, Body, Entry, Envelope, Shelved};
 
 use self::trace::Tracer;
 
-pub const FILES: [(ClusterVersion, &str); 4] = [
+pub const FILES: [(ClusterVersion, &str); 5] = [
     (ClusterVersion::V7, include_str!("../samples/v7.txt")),
     (ClusterVersion::V8, include_str!("../samples/v8.txt")),
     (ClusterVersion::V9, include_str!("../samples/v9.txt")),
     (ClusterVersion::V10, include_str!("../samples/v10.txt")),
+    (ClusterVersion::V11, include_str!("../samples/v11.txt")),
 ];
 
 type Names = &'static [&'static str];

@@ -12,6 +12,11 @@ fn passes(versions: Versions) {
 
 #[test]
 fn seeds_pass_at_version_9() {
+    passes(Versions::Nine);
+}
+
+#[test]
+fn seeds_pass_at_version_10() {
     passes(Versions::Previous);
 }
 

@@ -54,8 +54,6 @@ features! {
     has_late_effects since V10;
     /// A replica that has won a dispute is believed without a second.
     has_upheld_winners since V10;
-    /// A replica tells a late fellow which rows are behind its ruling, and journals that for a bar or a failed operation.
-    has_checks_with_rulings since V10;
     /// An operator can mend the rows of a halted range.
     has_mends since V10;
     /// Nodes compare their delays, and the map flags those that are slow.
@@ -84,6 +82,9 @@ features! {
     has_snapshots since V10;
     /// The map lists the quotas of callers.
     has_quotas since V10;
+
+    /// A replica tells a late fellow which rows are behind its ruling, and journals that for a bar or a failed operation.
+    has_checks_with_rulings since V11;
     /// The rows of a scan's page are sent as one string of bytes.
-    has_packed_pages since V10;
+    has_packed_pages since V11;
 }

@@ -20,25 +20,26 @@ fn has_tiers(dev: &Dev, name: &str) -> bool {
 
 #[test]
 fn a_new_cluster_begins_at_the_newest_version() {
-    assert!(tessera("--version").succeeds().ends_with("(cluster versions 9 to 10)"));
-    tessera("dev --cluster-version 8").fails(2, "speaks cluster versions 9 to 10");
+    assert!(tessera("--version").succeeds().ends_with("(cluster versions 9 to 11)"));
+    tessera("dev --cluster-version 8").fails(2, "speaks cluster versions 9 to 11");
     let dev = Dev::start("--nodes 3");
     let status = dev.json("upgrade status");
-    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(10), &json!(false)));
+    assert_eq!((&status["version"], &status["can_finalize"]), (&json!(11), &json!(false)));
     assert_eq!(dev.json("upgrade finalize"), status);
-    assert_eq!(formats(&dev, "n2"), [10, 10]);
+    assert_eq!(formats(&dev, "n2"), [11, 11]);
 }
 
 #[test]
 fn a_cluster_is_finalized_under_load() {
     finalize_under_load(9);
+    finalize_under_load(10);
 }
 
 #[test]
 fn finalizing_keeps_the_settings() {
     let dev = Dev::start("--nodes 3 --cluster-version 9");
     let mut settings = dev.json("settings --verify-all-writes false --range-size 2GiB --range-load 5000");
-    assert_eq!(dev.json("upgrade finalize")["version"], 10);
+    assert_eq!(dev.json("upgrade finalize")["version"], 11);
     let after = dev.json("settings");
     settings["epoch"] = after["epoch"].clone();
     assert_eq!((&settings["verify_all_writes"], &after), (&json!(false), &settings));
@@ -50,18 +51,18 @@ fn finalize_under_load(from: u32) {
     assert_eq!((&status["version"], &status["can_finalize"]), (&json!(from), &json!(true)));
     assert_eq!(
         (&status["nodes"][3]["name"], &status["nodes"][3]["newest_version"]),
-        (&json!("n4"), &json!(10))
+        (&json!("n4"), &json!(11))
     );
 
     let mut load =
         dev.spawn("bench transfer --accounts 100 --rate 300 --seconds 3 --moves-per-second 2".split(' '));
     eventually("transfers commit", || load.stderr().contains("commits/s").then_some(()));
     assert_eq!(formats(&dev, "n2"), [from; 2]);
-    assert!(!has_tiers(&dev, "n2"));
-    assert_eq!(dev.json("upgrade finalize")["version"], 10);
+    assert_eq!(has_tiers(&dev, "n2"), from >= 10);
+    assert_eq!(dev.json("upgrade finalize")["version"], 11);
     load.wait().succeeds();
-    assert_eq!(dev.json("status")["cluster_version"], 10);
-    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [10, 10]).then_some(()));
+    assert_eq!(dev.json("status")["cluster_version"], 11);
+    eventually("the folder shuts older releases out", || (formats(&dev, "n2") == [11, 11]).then_some(()));
     eventually("its store has tiers", || has_tiers(&dev, "n2").then_some(()));
 }
 
@@ -81,5 +82,5 @@ fn a_node_that_is_down_must_be_named_and_follows_when_it_is_back() {
     await_status(&dev, "3 of 3 nodes serving");
     dev.via = "n3";
     assert_eq!(dev.run("get a").succeeds(), "1");
-    assert_eq!(formats(&dev, "n3"), [10, 10]);
+    assert_eq!(formats(&dev, "n3"), [11, 11]);
 }

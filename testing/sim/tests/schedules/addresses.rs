@@ -159,7 +159,9 @@ fn an_old_disk_at_a_new_address_meets_a_witness_that_is_up_without_strict_restar
 /// `R14-moved-witness`. Only 1 has seen the last write of 2. It is back in time, but 2 listens at its new address only a second later.
 #[test]
 fn an_old_disk_meets_a_witness_at_a_new_address_without_strict_restarts_too() {
-    for (versions, lateness) in LAST_TWO.into_iter().flat_map(|it| [5, 300, 900].map(|late| (it, late))) {
+    for (versions, lateness) in
+        OLDEST_AND_NEWEST.into_iter().flat_map(|it| [5, 300, 900].map(|late| (it, late)))
+    {
         let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]).opted_out() });
         cluster.commit(1, &["k0"]);
         cluster.run_for(ms(10));
@@ -222,7 +224,7 @@ fn a_folder_that_was_left_at_the_old_address_loses_nothing() {
 
 #[test]
 fn a_node_that_has_missed_the_finalizing_returns_at_a_new_address() {
-    let mut cluster = Script::with(Plan { versions: Versions::Previous, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = Script::with(Plan { versions: Versions::Nine, ..plan(&[&[1, 2, 3]]) });
     cluster.renumber(2);
     cluster.propose(OPERATOR, Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });
     cluster.run_until(|cluster| cluster.map().version().number() == 10);
@@ -267,7 +269,7 @@ fn a_disk_that_was_given_up_looks_for_a_peer_that_has_moved_although_it_hears_th
 /// `R18-lost-answerer`. 3 is dead, so only 1 itself can tell the disk that was given up where it has moved.
 #[test]
 fn a_node_at_a_new_address_makes_a_majority_with_a_disk_that_was_given_up() {
-    for versions in LAST_TWO {
+    for versions in OLDEST_AND_NEWEST {
         let mut cluster = Script::with(Plan { versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
         cluster.commit(1, &["k0"]);
         cluster.run_for(ms(2000));
@@ -341,7 +343,7 @@ fn a_node_that_has_moved_as_have_all_its_seeds_serves_once_its_join_is_corrected
 /// Nobody writes to it, and its own map shows nothing amiss.
 #[test]
 fn a_node_that_was_disowned_while_all_its_peers_moved_asks_its_seeds() {
-    for versions in LAST_TWO {
+    for versions in OLDEST_AND_NEWEST {
         let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]) });
         cluster.kill(2);
         cluster.propose(OPERATOR, Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });
@@ -430,7 +432,7 @@ fn a_node_that_sets_its_disk_aside_before_the_map_has_its_new_address_joins_agai
 
 #[test]
 fn a_seed_that_has_missed_the_finalizing_too_does_not_end_a_node_at_a_new_address() {
-    let mut cluster = Script::with(Plan { versions: Versions::Previous, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = Script::with(Plan { versions: Versions::Nine, ..plan(&[&[1, 2, 3]]) });
     cluster.renumber(2);
     cluster.set_seed(2, 4);
     let cut = cluster.isolate(&[2, 4]);

@@ -388,7 +388,7 @@ fn repair_over_a_link(versions: Versions, bytes_per_second: u64, prefix: &str) {
 /// The new rows lie among the others, or beyond them.
 #[test]
 fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_the_link() {
-    ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(Versions::Previous, 560_000, prefix));
+    ["k0.5z", "k0.z"].into_iter().for_each(|prefix| repair_over_a_link(Versions::Nine, 560_000, prefix));
 }
 
 /// An open bug. See the known issues. The copy ends, but the learner then falls behind.

@@ -118,7 +118,7 @@ fn a_key_has_gatherers_only_in_a_large_cluster_from_when_its_replica_is_busy_unt
 
 #[test]
 fn no_gatherer_is_asked_for_before_version_10() {
-    let mut plan = Plan { versions: Versions::Previous, ..layout() };
+    let mut plan = Plan { versions: Versions::Nine, ..layout() };
     plan.favour_gatherers();
     let mut cluster = open(plan);
     let wishes = cluster.hold_messages(|_, message| matches!(message, Message::RequestChanges(_)));

@@ -10,7 +10,7 @@ use super::*;
 /// Longer than a move waits for a silent learner.
 const COPY_TIME: Duration = ms(25_000);
 /// Only at the previous version does a range that grows pass through four replicas.
-const ONE_BY_ONE_AND_IN_PAIRS: [Versions; 2] = [Versions::Previous, Versions::Newest];
+const ONE_BY_ONE_AND_IN_PAIRS: [Versions; 2] = [Versions::Nine, Versions::Newest];
 
 fn with_data(plan: Plan) -> Script {
     let mut cluster = Script::traced(plan, Trace::default());

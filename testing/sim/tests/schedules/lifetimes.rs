@@ -203,7 +203,7 @@ fn a_copy_does_not_take_a_row_that_has_gone_for_a_lost_one() {
 #[test]
 fn lifetimes_are_refused_until_the_upgrade_is_finalized() {
     let mut cluster =
-        Script::with(Plan { versions: Versions::LastTwo, tallies: true, ..plan(&[&[1, 2, 3]]) });
+        Script::with(Plan { versions: Versions::FromNine, tallies: true, ..plan(&[&[1, 2, 3]]) });
     let call = cluster.write(
         1,
         vec![],

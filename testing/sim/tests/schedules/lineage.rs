@@ -117,7 +117,7 @@ fn a_fork_is_found_after_more_epochs_than_a_node_keeps_hashes_of() {
 
 #[test]
 fn a_node_that_has_been_away_since_long_before_an_upgrade_returns() {
-    let mut cluster = forgetful(Versions::Previous);
+    let mut cluster = forgetful(Versions::Nine);
     cluster.commit(1, &["k0"]);
     cluster.kill(3);
     cluster.propose(OPERATOR, tessera_map::Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });

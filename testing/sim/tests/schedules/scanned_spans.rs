@@ -51,5 +51,5 @@ fn a_write_is_voted_above_a_scan_whose_span_is_no_longer_listed() {
 /// A build of that version would conclude after a restart that it has.
 #[test]
 fn a_write_is_voted_above_any_scan_of_the_previous_version() {
-    assert!(is_voted_above(Versions::Previous, &Vec::from_iter(others(1))));
+    assert!(is_voted_above(Versions::Nine, &Vec::from_iter(others(1))));
 }

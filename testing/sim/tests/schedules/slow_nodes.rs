@@ -99,7 +99,7 @@ fn a_node_is_flagged_while_it_catches_up() {
 
 #[test]
 fn no_delay_is_asked_for_before_version_10() {
-    let mut cluster = Script::with(Plan { versions: Versions::Previous, ..plan(&RANGES) });
+    let mut cluster = Script::with(Plan { versions: Versions::Nine, ..plan(&RANGES) });
     let questions = cluster.hold_messages(|_, message| matches!(message, Message::AskDelay));
     cluster.report_wait(5, ms(40));
     assert_eq!(flagged_after(&mut cluster, 3), []);

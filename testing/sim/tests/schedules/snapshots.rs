@@ -313,7 +313,7 @@ fn a_pin_goes_when_it_is_closed_or_old_or_its_disk_is_short_or_its_opener_has_di
 #[test]
 fn a_snapshot_is_refused_before_the_upgrade_is_finalized() {
     let mut plan = plan(ONE);
-    plan.versions = Versions::Previous;
+    plan.versions = Versions::Nine;
     let mut cluster = Script::with(plan);
     let snapshot = cluster.begin_snapshot(7, HOUR);
     assert_eq!(cluster.await_snapshot(snapshot), Err(SnapshotFailure::OldVersion));

@@ -9,8 +9,7 @@ use super::*;
 
 /// `k0` holds 100.
 fn old_cluster() -> Script {
-    let mut cluster =
-        Script::with(Plan { versions: Versions::Previous, tallies: true, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = Script::with(Plan { versions: Versions::Nine, tallies: true, ..plan(&[&[1, 2, 3]]) });
     let call = cluster.write(1, vec![], vec![Operation::Put(Key::new("k0"), 100.into())]);
     committed(&mut cluster, call);
     cluster
@@ -33,7 +32,7 @@ fn committed(cluster: &mut Script, call: usize) {
 fn finalize(cluster: &mut Script) {
     cluster.propose(1, Change::Finalize { version: 10, last_node: cluster.map().last_node() });
     cluster.run_until(|cluster| {
-        (1..=3).all(|machine| cluster.node(machine).map().unwrap().version() == ClusterVersion::V10)
+        (1..=3).all(|machine| cluster.node(machine).map().unwrap().version() == ClusterVersion::NEWEST)
     });
 }
 
@@ -132,7 +131,7 @@ fn nodes_that_have_all_moved_before_the_migration_find_each_other_though_no_seed
 /// `V-old-learner-unmarked`. It has copied its leaver, and so has no mark, as no learner of an earlier release has.
 #[test]
 fn a_learner_of_a_move_from_before_the_migration_starts_second_hand() {
-    for (versions, is_old) in [(Versions::FromEight, true), (Versions::Previous, false)] {
+    for (versions, is_old) in [(Versions::FromEight, true), (Versions::Nine, false)] {
         let mut cluster = Script::with(Plan { versions, ..unattended_plan(&[&[1, 2, 3]]) });
         let stays_a_learner = cluster.discard_messages(|parcel, message| {
             parcel.from.0 == 4 && matches!(message, Message::RequestChanges(_))

@@ -29,9 +29,9 @@ fn transactions(lines: &[Value]) -> Vec<&Value> {
 
 #[test]
 fn old_archives_are_restored_with_their_rows_and_outcomes() {
-    restore(8, "", 10);
+    restore(8, "", 11);
     restore(9, " --cluster-version 9", 9);
-    restore(9, "", 10);
+    restore(9, "", 11);
 }
 
 #[test]

@@ -96,7 +96,7 @@ fn those_writes_are_dropped_once_the_straggler_is_back() {
 #[test]
 fn a_log_does_not_vouch_for_a_stuck_attempt_whose_writes_its_copy_does_not_bring() {
     for is_deaf in [false, true] {
-        let mut cluster = without_backlogs(|plan| plan.versions = tessera_sim::Versions::Previous);
+        let mut cluster = without_backlogs(|plan| plan.versions = tessera_sim::Versions::Nine);
         cluster.take_archive_away(OUTAGE);
         let parts = withhold_parts(&mut cluster);
         add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
@@ -130,7 +130,7 @@ fn a_log_does_not_vouch_for_a_stuck_attempt_whose_writes_its_copy_does_not_bring
 fn nor_does_the_log_of_one_of_five_replicas_that_has_missed_a_split() {
     for victim in 1..=5 {
         let plan = plan(&[&[1, 2, 3, 4, 5], &[4, 5, 6]]);
-        let mut cluster = opened(Plan { versions: tessera_sim::Versions::Previous, ..plan });
+        let mut cluster = opened(Plan { versions: tessera_sim::Versions::Nine, ..plan });
         cluster.start_backup(OPERATOR, TICK);
         let parts = cluster.discard_messages(|_, message| {
             matches!(message, Message::Share(_, ToShare::Part(..))) || gives_part(message)

@@ -9,7 +9,7 @@ use super::*;
 #[test]
 fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move() {
     let stories = (0..5).flat_map(|phase| [(phase, true), (phase, false)]);
-    let orders = [(Versions::Newest, true), (Versions::Newest, false), (Versions::Previous, false)];
+    let orders = [(Versions::Newest, true), (Versions::Newest, false), (Versions::Nine, false)];
     for ((phase, is_exception), (versions, moves_first)) in
         stories.flat_map(|story| orders.map(|order| (story, order)))
     {

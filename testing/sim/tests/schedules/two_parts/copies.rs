@@ -29,7 +29,7 @@ fn makes_no_money(change: impl Fn(&mut Script)) -> [u64; 2] {
         assert_eq!(pay(&mut cluster, 11, PAYEE, 50), DECLINED, "a copy has seconded its source");
         outvoted
     };
-    LAST_TWO.map(|versions| (1..=3).map(|wrong| play(versions, wrong)).sum())
+    OLDEST_AND_NEWEST.map(|versions| (1..=3).map(|wrong| play(versions, wrong)).sum())
 }
 
 #[test]

@@ -5,10 +5,12 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from shlex import quote
 
+import isolation
 from runner import SPARE, Stage, run_all
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -28,6 +30,14 @@ PYTHONS = {"oldest": "-k 'not forked_child'", "newest": "testing/acceptance/test
 
 # Rust's test programs that want more than two cores.
 CORES = {"commands": 12, "damage": 4}
+# These tests of the commands flood their nodes, or need them to have time to spare. So each runs alone, on cores of its own.
+UNCROWDED = [
+    "callers::",
+    "autopilot::a_slow_machine_",
+    "autopilot::busy_ranges_",
+    "backups::parking::",
+]
+UNCROWDED_CORES = 6
 # The simulator's test programs that run a second time, with `strict-restarts` off.
 LENIENT = {"schedules", "scenarios", "exhaustive", "pace"}
 
@@ -63,6 +73,11 @@ def rust_tests() -> Iterator[Stage]:
             suite = target["name"] if target["kind"] == ["test"] else target["kind"][0]
             name, cores = f"{crate.name}-{suite}", SPARE if crate.name == "sim" else CORES.get(suite, 2)
             command = f"cd {quote(str(crate))} && {quote(made['executable'])}"
+            if suite == "commands":
+                yield Stage(
+                    f"{name}-uncrowded", UNCROWDED_CORES, f"{command} --test-threads 1 {' '.join(UNCROWDED)}"
+                )
+                command += "".join(f" --skip {tests}" for tests in UNCROWDED)
             yield Stage(name, cores, command)
             if crate.name == "sim" and suite in LENIENT:
                 yield Stage(f"{name}-lenient", cores, f"export SIM_LENIENT=1 && {command}")
@@ -82,7 +97,12 @@ def main() -> None:
         parser.error(f"the stages are {', '.join(stage.name for stage in stages)}")
     # The longest begin first. Apart from that of the clients, they have the most cores.
     chosen.sort(key=lambda stage: (stage.name not in ("stories", "clients"), -stage.cores))
-    sys.exit(0 if run_all(chosen, ROOT / "target/stages") else 1)
+    with tempfile.TemporaryDirectory(prefix="stage-") as mount_point:
+        try:
+            prefix = isolation.prefix(mount_point)
+        except isolation.NoRoom as error:
+            sys.exit(str(error))
+        sys.exit(0 if run_all(chosen, prefix, ROOT / "target/stages") else 1)
 
 
 main()

@@ -1,4 +1,4 @@
-"""Runs commands side by side, each on cores of its own and, given the privilege, in a network of its own."""
+"""Runs commands side by side, each on cores of its own and, given the privilege, with a network and a disk of its own."""
 
 import os
 import signal
@@ -7,7 +7,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "stage"]
+from isolation import state_of_the_machine
 
 # In place of a number of cores, for a stage whose result does not depend on time. It takes whatever the others leave idle.
 SPARE = 0
@@ -30,12 +30,12 @@ class Run:
     began: float
 
 
-def start(stage: Stage, cores: list[int], network: list[str], logs: Path) -> Run:
+def start(stage: Stage, cores: list[int], isolation: list[str], logs: Path) -> Run:
     log = logs / f"{stage.name}.log"
     pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else ["chrt", "--idle", "0"]
     with log.open("w") as file:
         process = subprocess.Popen(
-            [*pinned, *network, "bash", "-euo", "pipefail", "-c", stage.command],
+            [*pinned, *isolation, "bash", "-euo", "pipefail", "-c", stage.command],
             stdin=subprocess.DEVNULL,
             stdout=file,
             stderr=file,
@@ -44,13 +44,11 @@ def start(stage: Stage, cores: list[int], network: list[str], logs: Path) -> Run
     return Run(stage, cores, process, log, time.monotonic())
 
 
-def run_all(stages: list[Stage], logs: Path) -> bool:
+def run_all(stages: list[Stage], isolation: list[str], logs: Path) -> bool:
     """Starts the stages in order as cores come free, prints each one's output at its end, and says if all passed."""
     logs.mkdir(parents=True, exist_ok=True)
     free = sorted(os.sched_getaffinity(0))
     machine = len(free)
-    # Stages that share a network would meet on their ports, so they then take turns.
-    isolated = subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode == 0
     waiting = list(stages)
     running: list[Run] = []
     summary: list[str] = []
@@ -58,10 +56,11 @@ def run_all(stages: list[Stage], logs: Path) -> bool:
     try:
         while waiting or running:
             for stage in list(waiting):
-                wanted = min(stage.cores, machine) if isolated else machine
+                # Stages that share a network would meet on their ports, so they then take turns.
+                wanted = min(stage.cores, machine) if isolation else machine
                 if wanted <= len(free):
                     waiting.remove(stage)
-                    running.append(start(stage, free[:wanted], OWN_NETWORK if isolated else [], logs))
+                    running.append(start(stage, free[:wanted], isolation, logs))
                     del free[:wanted]
             time.sleep(0.1)
             for run in [run for run in running if run.process.poll() is not None]:
@@ -71,6 +70,8 @@ def run_all(stages: list[Stage], logs: Path) -> bool:
                 verdict = "FAILED" if run.process.returncode else "ok"
                 summary.append(f"{verdict:6} {time.monotonic() - run.began:5.0f} s  {run.stage.name}")
                 print(f"=== {summary[-1]}\n{run.log.read_text(errors='replace')}", flush=True)
+                if run.process.returncode:
+                    print(state_of_the_machine(), flush=True)
     finally:
         for run in running:
             os.killpg(run.process.pid, signal.SIGTERM)

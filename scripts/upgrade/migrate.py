@@ -12,7 +12,7 @@ import sys
 import time
 from pathlib import Path
 
-from roll import LAST_RELEASE, NAMES, ROOT, build_old, check_logs
+from roll import NAMES, RELEASE_0_9, ROOT, build_old, check_logs
 
 from nodes import PATIENCE_SECONDS, temporary_cluster, wait_until
 
@@ -77,7 +77,7 @@ def main() -> None:
     parser.add_argument("--new", type=Path, default=ROOT / "target/release/tessera")
     parser.add_argument("--base-port", type=int, default=7401)
     options = parser.parse_args()
-    old = (options.old or build_old(LAST_RELEASE)).resolve()
+    old = (options.old or build_old(RELEASE_0_9)).resolve()
     for version in [7, 8]:
         migrate(old, options.new.resolve(), version, options.base_port)
 

@@ -20,8 +20,8 @@ from pathlib import Path
 from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
-# Release 0.9.0.
-LAST_RELEASE = "f5448d2f"
+RELEASE_0_9, RELEASE_0_10 = "f5448d2f", "ec2cf762"
+LAST_RELEASE = RELEASE_0_10
 STALL_MS_MAX = 250
 NAMES = ["n1", "n2", "n3", "n4", "n5"]
 

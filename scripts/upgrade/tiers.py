@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from roll import LAST_RELEASE, NAMES, ROOT, build_old, check_logs
+from roll import NAMES, RELEASE_0_9, ROOT, build_old, check_logs
 
 from nodes import PATIENCE_SECONDS, Cluster, temporary_cluster
 
@@ -54,7 +54,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=20, help="of each stage")
     parser.add_argument("--base-port", type=int, default=7401)
     options = parser.parse_args()
-    old, new = (options.old or build_old(LAST_RELEASE)).resolve(), options.new.resolve()
+    old, new = (options.old or build_old(RELEASE_0_9)).resolve(), options.new.resolve()
 
     with temporary_cluster(old, len(NAMES), options.base_port) as cluster:
         cluster.flags = SMALL_STORE

@@ -39,8 +39,6 @@ def spoil_a_block(cluster: Cluster, name: str) -> None:
     contents[150_000] ^= 1
     table.write_bytes(contents)
     cluster.start(name, cluster.command)
-    cluster.await_ready(name)
-    cluster.spawn("check --range 1 --dry-run")
     wait_until("the damage shows", lambda: cluster.status()["ranges"][0].get("damaged"))
 
 

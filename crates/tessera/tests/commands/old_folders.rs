@@ -91,6 +91,7 @@ fn the_folders_of_each_version_open_whole_and_can_be_finalized() {
     open_whole_and_finalize("v8", 8);
     open_whole_and_finalize("v8-last", 8);
     open_whole_and_finalize("v9", 9);
+    open_whole_and_finalize("v10", 10);
 }
 
 fn open_whole_and_finalize(sample: &str, version: u64) {
@@ -106,7 +107,7 @@ fn open_whole_and_finalize(sample: &str, version: u64) {
     );
     assert!(status["moves"][0].is_object());
     let format = fs::read_to_string(format!("{}/n1/FORMAT", cluster.path)).unwrap();
-    assert_eq!(format, "tessera data folder, format 9\n");
+    assert_eq!(format, format!("tessera data folder, format {:\n<2}", version.max(9)));
     nodes.extend((2..=5).map(|number| cluster.start(number)));
 
     let check = || {
@@ -122,7 +123,7 @@ fn open_whole_and_finalize(sample: &str, version: u64) {
     };
     let rows = check();
     assert!(rows > 4000, "{rows}");
-    assert_eq!(cluster.json("status")["cluster_version"], 9);
+    assert_eq!(cluster.json("status")["cluster_version"], version.max(9));
 
     cluster.run("upgrade finalize").succeeds();
     cluster.run("bench transfer --any-cluster --accounts 100 --rate 100 --seconds 1").succeeds();

@@ -1,4 +1,4 @@
-//! Archives, exports and cursors that releases of cluster versions 8 and 9 wrote, by `scripts/upgrade/write_archive.py`.
+//! Archives, exports and cursors that releases of cluster versions 8 to 10 wrote, by `scripts/upgrade/write_archive.py`.
 
 use std::fs;
 
@@ -32,28 +32,30 @@ fn old_archives_are_restored_with_their_rows_and_outcomes() {
     restore(8, "", 11);
     restore(9, " --cluster-version 9", 9);
     restore(9, "", 11);
+    restore(10, " --cluster-version 10", 10);
+    restore(10, "", 11);
 }
 
 #[test]
 fn old_exports_are_imported_whole() {
-    for sample in [8, 9] {
+    for sample in [8, 9, 10] {
         let ((old, export, ..), place) = (unpack(sample), Place::folder());
         let file = old.path().with_file_name("export.jsonl");
         tessera(&format!("import {} --to {}", file.display(), place.url)).succeeds();
-        assert_eq!(row_lines(&place.run("export").succeeds()), export.trim());
+        assert_eq!(row_lines(&place.run("export").succeeds()), old_rows(&export));
     }
 }
 
 fn restore(sample: u32, flags: &str, version: u64) {
     let (place, export, feed, at) = unpack(sample);
     assert!(place.window().contains(&at));
-    assert_eq!(row_lines(&place.run("export").succeeds()), export.trim());
+    assert_eq!(row_lines(&place.run("export").succeeds()), old_rows(&export));
 
     let dev = Dev::start(&format!("--nodes 3 --restore {}{flags}", place.url));
     assert_eq!(dev.json("status")["cluster_version"], version);
     let copy = Place::folder();
     dev.run(&format!("backup start --to {}", copy.url)).succeeds();
-    assert_eq!(row_lines(&copy.run("export").succeeds()), export.trim());
+    assert_eq!(row_lines(&copy.run("export").succeeds()), old_rows(&export));
     let all = transactions(&feed);
     let id = |line: &Value| {
         format!("{} {}", decoded(&line["id"]["home_key"]), line["id"]["uuid"].as_str().unwrap())
@@ -66,6 +68,7 @@ fn restore(sample: u32, flags: &str, version: u64) {
 async fn each_old_cursor_goes_on_where_it_was() {
     follow_cursors(8).await;
     follow_cursors(9).await;
+    follow_cursors(10).await;
 }
 
 async fn follow_cursors(sample: u32) {
@@ -88,4 +91,9 @@ async fn follow_cursors(sample: u32) {
         }
         assert_eq!(given, Vec::from_iter(rest.into_iter().map(cursor)));
     }
+}
+
+/// From version 10 on, an export has more than rows.
+fn old_rows(export: &str) -> String {
+    Vec::from_iter(export.lines().filter(|line| line.starts_with(r#"{"key""#))).join("\n")
 }

@@ -32,5 +32,6 @@ def mvn(
 
 def java(*classes: Path) -> list[str | Path]:
     """The start of a command. Its programs are too short-lived to repay the optimizing compiler."""
-    frugal = "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"
+    # With performance data, two JVMs that have one process id meet on a file, and warn of that among their answers.
+    frugal = "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData"
     return [shutil.which("java") or "java", *frugal, "--class-path", os.pathsep.join(map(str, classes))]

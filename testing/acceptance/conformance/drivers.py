@@ -100,10 +100,14 @@ class Driver:
         self._process.wait()
 
     def _listen(self) -> None:
-        for line in self._process.stdout or ():
-            number, *words = line.split()
-            self._open.pop(int(number)).set_result(words)
-        ended = AssertionError(f"{self._process.args!r} ended with {self._process.wait()}")
+        line = ""
+        try:
+            for line in self._process.stdout or ():
+                number, *words = line.split()
+                self._open.pop(int(number)).set_result(words)
+            ended = AssertionError(f"{self._process.args!r} ended with {self._process.wait()}")
+        except (ValueError, KeyError):
+            ended = AssertionError(f"{self._process.args!r} printed no answer, but {line!r}")
         with self._lock:
             for answer in self._open.values():
                 answer.set_exception(ended)

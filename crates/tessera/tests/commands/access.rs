@@ -184,7 +184,7 @@ async fn only_an_admin_changes_the_cluster_and_the_log_says_who() {
         );
         dev.run_as(holder, "settings --copy-rate 1MiB").fails(8, "admin's certificate");
     }
-    assert_eq!(dev.json("status")["epoch"], 1);
+    dev.has_its_first_map();
 
     dev.certify("admin alice");
     dev.run_as("alice", "range split acct/7").succeeds();

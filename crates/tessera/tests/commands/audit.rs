@@ -11,7 +11,7 @@ use tessera_client::Tls;
 use tonic::Code;
 use uuid::Uuid;
 
-use crate::folders::life_of;
+use crate::folders::{await_status, life_of};
 use crate::harness::{Dev, Process, eventually, strings};
 
 #[tokio::test]
@@ -51,6 +51,7 @@ async fn a_node_that_cannot_log_an_action_refuses_it_and_is_drained_through_anot
     dev.signal("n1", Signal::TERM);
     dev.wait_for_end("n1");
     let _n1 = Process::start_with_a_full_log(strings(&dev.node("n1")["argv"]).into_iter().skip(1));
+    await_status(&dev, "4 of 4 nodes serving");
     eventually("n1 serves", || (dev.run("put a/alice 1").code == Some(0)).then_some(()));
 
     let split = pb::ChangeRequest { change: Some(Change::Split("unlogged".into())), keepers: vec![] };

@@ -1,5 +1,6 @@
 //! Clusters for tests: each in a folder and on ports of its own, and gone when it is dropped.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -364,10 +365,30 @@ impl Dev {
     /// Expects a refusal that leaves the map as it was.
     #[track_caller]
     pub fn refuses(&self, line: &str, code: i32, reason: &str) {
-        let before = self.json("status")["map_hash"].clone();
+        let before = self.json("status");
         self.run(line).fails(code, reason);
-        assert_eq!(self.json("status")["map_hash"], before);
+        let after = self.json("status");
+        let flagged = slow_nodes(&before).symmetric_difference(&slow_nodes(&after)).count();
+        let is_explained = (1..=flagged as u64).contains(&(epoch(&after) - epoch(&before)));
+        assert!(after["map_hash"] == before["map_hash"] || is_explained, "{after}");
     }
+
+    /// Expects that the map is the first, apart from the nodes that have flagged themselves as slow.
+    #[track_caller]
+    pub fn has_its_first_map(&self) {
+        let status = self.json("status");
+        assert!(epoch(&status) <= 1 + slow_nodes(&status).len() as u64, "{status}");
+    }
+}
+
+fn epoch(status: &Value) -> u64 {
+    status["epoch"].as_u64().unwrap()
+}
+
+/// A node that is short of CPU for a moment flags itself, in an epoch of its own, even with the autopilot off.
+fn slow_nodes(status: &Value) -> BTreeSet<&str> {
+    let slow = status["nodes"].as_array().unwrap().iter().filter(|node| node["flag"] == "slow");
+    slow.map(|node| node["name"].as_str().unwrap()).collect()
 }
 
 impl Drop for Dev {

@@ -61,7 +61,7 @@ async fn a_node_joins_only_under_the_name_in_a_node_certificate() {
         running.wait().await.unwrap();
         tessera(&serve(&dev, "n4", holder)).fails(78, &format!("the certificate is for {holder}"));
     }
-    assert_eq!(dev.json("status")["epoch"], 1);
+    dev.has_its_first_map();
 
     dev.certify("node n4 --host elsewhere.test");
     tessera(&serve(&dev, "n4", "n4")).fails(78, "is not valid at 127.0.0.1");

@@ -131,7 +131,10 @@ fn disown_a_replica_that_is_never_refilled() -> (Dev, [String; 2]) {
     let [survivor, leaver, dead] = &replicas[..] else { panic!("{replicas:?}") };
     dev.via = survivor.clone().leak();
     dev.signal(leaver, Signal::KILL);
-    dev.run(&format!("node disown {leaver}")).succeeds();
+    // It is refused while the others are slow to say that they have all that this disk has.
+    eventually("it is disowned", || {
+        (dev.run(&format!("node disown {leaver}")).code == Some(0)).then_some(())
+    });
     (dev, [leaver.clone(), dead.clone()])
 }
 

@@ -91,7 +91,7 @@ fn no_command_judges_by_an_old_map() {
     through(&dev, "n1", "cert revoked").fails(0, "warning: the nodes that answer are too few");
 
     dev.via = "n1";
-    assert_eq!(dev.json("status")["epoch"], 1);
+    dev.has_its_first_map();
     eventually("the others answer in time", || {
         let is_new = dev.json("status --probe")["epoch"] != 1 && dev.json("settings")["moves_per_node"] == 7;
         (is_new && dev.run("cert revoked").succeeds() == "mallory").then_some(())

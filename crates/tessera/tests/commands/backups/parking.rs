@@ -26,6 +26,7 @@ fn a_log_that_is_held_back_is_parked_in_the_bucket_without_the_map_and_leaves_no
     eventually("files are parked", || {
         let write = Transaction::new().put("a", vec![b'x'; 900_000]).add("a-count", 1);
         count += u64::from(runtime.block_on(client.transact(write)).unwrap().is_committed());
+        assert!(!dev.log("n1").contains("has lost writes"), "the bucket was slower than the writes");
         (parked().len() >= 4).then_some(())
     });
     for file in parked() {

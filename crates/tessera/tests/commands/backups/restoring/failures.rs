@@ -232,13 +232,19 @@ fn lost_slices_do_not_pass_for_the_end_of_the_archive() {
     let (place, mut dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 2"));
     let first =
         crate::backups::time(&dev.json(&format!("backup start --to {} --tick 200ms", place.url))["at"]);
-    let [before, with_b, _] = ["a", "b", "c"].map(|key| {
+    const B: &str = "bqzjxkwvfy";
+    let [before, with_b, _] = ["a", B, "c"].map(|key| {
         dev.run(&format!("put {key} 1")).succeeds();
         dev.run("backup now").succeeds();
         files_under(&place.path().join("slices"))
     });
     dev.stop();
-    with_b.iter().filter(|file| !before.contains(file)).for_each(|file| drop(fs::remove_file(file)));
+    // The end of a period may have put the write into a joined object as well.
+    let mut with_copies = files_under(&place.path().join("slices"));
+    with_copies.retain(|file| String::from_utf8_lossy(&fs::read(file).unwrap()).contains(B));
+    assert!(!with_copies.is_empty());
+    let lost = with_b.iter().filter(|file| !before.contains(file)).chain(&with_copies);
+    lost.for_each(|file| drop(fs::remove_file(file)));
     let founders = Founders::start(3, &place);
     founders.restore(&place, "").fails(4, "the archive lacks the writes");
     founders.restore(&place, &format!("--at {first}")).succeeds();

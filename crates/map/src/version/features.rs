@@ -83,8 +83,6 @@ features! {
     /// The map lists the quotas of callers.
     has_quotas since V10;
 
-    /// A replica tells a late fellow which rows are behind its ruling, and journals that for a bar or a failed operation.
-    has_checks_with_rulings since V11;
     /// The rows of a scan's page are sent as one string of bytes.
     has_packed_pages since V11;
 }

@@ -17,7 +17,6 @@ use super::floors::Closed;
 use super::records::{Record, Work};
 use crate::context::Context;
 use crate::format::attempt::{Decision, Route, Ruling, Share, ShareId};
-use crate::format::check::Check;
 use crate::format::loss::{Knowledge, Settlement, Testimony, is_stricken};
 
 /// Without its body, any attempt may be stricken.
@@ -27,12 +26,12 @@ fn awaits_plan(loss: &Loss, route: Option<&Route>) -> bool {
 
 /// Gives the share the plan's ruling, and returns false while it must not run.
 #[inline]
-pub(super) fn may_run(context: &Context, share: &Share, work: &mut Work, check: Check) -> bool {
-    context.map.loss().is_none_or(|loss| may_run_under(context, loss, share, work, check))
+pub(super) fn may_run(context: &Context, share: &Share, work: &mut Work) -> bool {
+    context.map.loss().is_none_or(|loss| may_run_under(context, loss, share, work))
 }
 
 #[cold]
-fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work, check: Check) -> bool {
+fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work) -> bool {
     if awaits_plan(loss, Some(&share.route)) {
         return false;
     }
@@ -40,7 +39,7 @@ fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work,
     work.ruling = if share.route.has_spokes() {
         let heard = |riders| work.ruling.as_ref().map(|ruling: &Ruling| ruling.slice(riders));
         let given = |spoke, riders| settlement.ruling(spoke).or_else(|| heard(riders));
-        work.siblings.star_ruling(context, share, work.own(share, check), given)
+        work.siblings.star_ruling(context, share, work.own(share), given)
     } else {
         settlement.ruling(share.id.generation)
     };

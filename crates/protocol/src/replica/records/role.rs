@@ -8,7 +8,9 @@ use tessera_model::{GenerationId, NodeId};
 
 use super::appliers::Appliers;
 use crate::context::Context;
+use crate::format::attempt::Ruling;
 use crate::format::delegates::Partners;
+use crate::order::agreement::Word;
 
 /// A role only ever gives way to one further down.
 #[derive(Default)]
@@ -31,6 +33,7 @@ pub(in crate::replica) enum Role {
 
 /// A delegate's count of those who have durably applied the attempt (R12).
 pub(in crate::replica) struct Count {
+    ruling: Ruling,
     own: Appliers,
     partners: SmallVec<[Partner; 1]>,
 }
@@ -67,18 +70,27 @@ impl Role {
 
 impl Count {
     /// `known` gives what the replica has heard of a generation so far.
-    pub fn new(partners: Partners, known: impl Fn(GenerationId) -> Option<Appliers>) -> Box<Self> {
+    pub fn new(
+        ruling: Ruling,
+        partners: Partners,
+        known: impl Fn(GenerationId) -> Option<Appliers>,
+    ) -> Box<Self> {
         let partner = |(generation, delegate)| Partner {
             generation,
             delegate,
             appliers: known(generation).unwrap_or_default(),
             is_told: false,
         };
-        Box::new(Self { own: Appliers::default(), partners: partners.into_iter().map(partner).collect() })
+        Box::new(Self {
+            ruling,
+            own: Appliers::default(),
+            partners: partners.into_iter().map(partner).collect(),
+        })
     }
 
-    pub fn note_applied(&mut self, electorate: Option<&Electorate>, node: NodeId) {
-        self.own.note(electorate, node);
+    pub fn note_applied(&mut self, electorate: Option<&Electorate>, node: NodeId, word: Word) {
+        self.own.hear(node, word);
+        self.own.count(electorate, |ruling| *ruling == self.ruling);
     }
 
     pub fn note_covered(&mut self, generation: GenerationId) {

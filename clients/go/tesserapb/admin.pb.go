@@ -770,6 +770,7 @@ type RoutingResponse struct {
 	Cluster       uint64                 `protobuf:"varint,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Ranked        bool                   `protobuf:"varint,5,opt,name=ranked,proto3" json:"ranked,omitempty"`
 	Landmarks     []uint32               `protobuf:"varint,6,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
+	OwnPrefix     []byte                 `protobuf:"bytes,7,opt,name=own_prefix,json=ownPrefix,proto3" json:"own_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +850,13 @@ func (x *RoutingResponse) GetRanked() bool {
 func (x *RoutingResponse) GetLandmarks() []uint32 {
 	if x != nil {
 		return x.Landmarks
+	}
+	return nil
+}
+
+func (x *RoutingResponse) GetOwnPrefix() []byte {
+	if x != nil {
+		return x.OwnPrefix
 	}
 	return nil
 }
@@ -6864,7 +6872,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x0eRoutingRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xf6\x01\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\x95\x02\n" +
 	"\x0fRoutingResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.tessera.v1.NodeRouteR\x05nodes\x12.\n" +
@@ -6873,7 +6881,9 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	" \x01(\bR\vdevelopment\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x04R\acluster\x12\x16\n" +
 	"\x06ranked\x18\x05 \x01(\bR\x06ranked\x12\x1c\n" +
-	"\tlandmarks\x18\x06 \x03(\rR\tlandmarks\"\x8e\x01\n" +
+	"\tlandmarks\x18\x06 \x03(\rR\tlandmarks\x12\x1d\n" +
+	"\n" +
+	"own_prefix\x18\a \x01(\fR\townPrefix\"\x8e\x01\n" +
 	"\tNodeRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12%\n" +

@@ -1611,6 +1611,7 @@ type OpenSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefixes      [][]byte               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	LifetimeMs    uint32                 `protobuf:"varint,2,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	OpeningId     []byte                 `protobuf:"bytes,3,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1657,6 +1658,13 @@ func (x *OpenSnapshotRequest) GetLifetimeMs() uint32 {
 		return x.LifetimeMs
 	}
 	return 0
+}
+
+func (x *OpenSnapshotRequest) GetOpeningId() []byte {
+	if x != nil {
+		return x.OpeningId
+	}
+	return nil
 }
 
 type OpenSnapshotResponse struct {
@@ -1826,6 +1834,7 @@ func (x *ReadSnapshotResponse) GetRest() *Scan {
 type CloseSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      []byte                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Opening       *OpenSnapshotRequest   `protobuf:"bytes,2,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1872,13 @@ func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
 func (x *CloseSnapshotRequest) GetSnapshot() []byte {
 	if x != nil {
 		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *CloseSnapshotRequest) GetOpening() *OpenSnapshotRequest {
+	if x != nil {
+		return x.Opening
 	}
 	return nil
 }
@@ -2284,11 +2300,13 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\x06result\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"R\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"q\n" +
 	"\x13OpenSnapshotRequest\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1f\n" +
 	"\vlifetime_ms\x18\x02 \x01(\rR\n" +
-	"lifetimeMs\"P\n" +
+	"lifetimeMs\x12\x1d\n" +
+	"\n" +
+	"opening_id\x18\x03 \x01(\fR\topeningId\"P\n" +
 	"\x14OpenSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x1c\n" +
 	"\n" +
@@ -2299,9 +2317,10 @@ const file_tessera_v1_tessera_proto_rawDesc = "" +
 	"\x06suffix\x18\x03 \x01(\fR\x06suffix\"i\n" +
 	"\x14ReadSnapshotResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.tessera.v1.EntryR\aentries\x12$\n" +
-	"\x04rest\x18\x02 \x01(\v2\x10.tessera.v1.ScanR\x04rest\"2\n" +
+	"\x04rest\x18\x02 \x01(\v2\x10.tessera.v1.ScanR\x04rest\"m\n" +
 	"\x14CloseSnapshotRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
+	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x129\n" +
+	"\aopening\x18\x02 \x01(\v2\x1f.tessera.v1.OpenSnapshotRequestR\aopening\"\x17\n" +
 	"\x15CloseSnapshotResponse\"\x8f\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
@@ -2420,29 +2439,30 @@ var file_tessera_v1_tessera_proto_depIdxs = []int32{
 	11, // 21: tessera.v1.ReadSnapshotRequest.scan:type_name -> tessera.v1.Scan
 	15, // 22: tessera.v1.ReadSnapshotResponse.entries:type_name -> tessera.v1.Entry
 	11, // 23: tessera.v1.ReadSnapshotResponse.rest:type_name -> tessera.v1.Scan
-	31, // 24: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
-	1,  // 25: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
-	0,  // 26: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
-	32, // 27: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
-	2,  // 28: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
-	16, // 29: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
-	18, // 30: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
-	23, // 31: tessera.v1.Snapshots.Open:input_type -> tessera.v1.OpenSnapshotRequest
-	25, // 32: tessera.v1.Snapshots.Read:input_type -> tessera.v1.ReadSnapshotRequest
-	27, // 33: tessera.v1.Snapshots.Close:input_type -> tessera.v1.CloseSnapshotRequest
-	29, // 34: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
-	13, // 35: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
-	17, // 36: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
-	20, // 37: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
-	24, // 38: tessera.v1.Snapshots.Open:output_type -> tessera.v1.OpenSnapshotResponse
-	26, // 39: tessera.v1.Snapshots.Read:output_type -> tessera.v1.ReadSnapshotResponse
-	28, // 40: tessera.v1.Snapshots.Close:output_type -> tessera.v1.CloseSnapshotResponse
-	30, // 41: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
-	35, // [35:42] is the sub-list for method output_type
-	28, // [28:35] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 24: tessera.v1.CloseSnapshotRequest.opening:type_name -> tessera.v1.OpenSnapshotRequest
+	31, // 25: tessera.v1.FeedBatch.transactions:type_name -> tessera.v1.FeedTransaction
+	1,  // 26: tessera.v1.FeedTransaction.id:type_name -> tessera.v1.RequestId
+	0,  // 27: tessera.v1.FeedTransaction.verdict:type_name -> tessera.v1.Verdict
+	32, // 28: tessera.v1.FeedTransaction.writes:type_name -> tessera.v1.FeedWrite
+	2,  // 29: tessera.v1.Store.Transact:input_type -> tessera.v1.TransactRequest
+	16, // 30: tessera.v1.Store.GetOutcome:input_type -> tessera.v1.GetOutcomeRequest
+	18, // 31: tessera.v1.Store.TransactStream:input_type -> tessera.v1.RequestBatch
+	23, // 32: tessera.v1.Snapshots.Open:input_type -> tessera.v1.OpenSnapshotRequest
+	25, // 33: tessera.v1.Snapshots.Read:input_type -> tessera.v1.ReadSnapshotRequest
+	27, // 34: tessera.v1.Snapshots.Close:input_type -> tessera.v1.CloseSnapshotRequest
+	29, // 35: tessera.v1.Feed.Follow:input_type -> tessera.v1.FollowRequest
+	13, // 36: tessera.v1.Store.Transact:output_type -> tessera.v1.TransactResponse
+	17, // 37: tessera.v1.Store.GetOutcome:output_type -> tessera.v1.GetOutcomeResponse
+	20, // 38: tessera.v1.Store.TransactStream:output_type -> tessera.v1.ResponseBatch
+	24, // 39: tessera.v1.Snapshots.Open:output_type -> tessera.v1.OpenSnapshotResponse
+	26, // 40: tessera.v1.Snapshots.Read:output_type -> tessera.v1.ReadSnapshotResponse
+	28, // 41: tessera.v1.Snapshots.Close:output_type -> tessera.v1.CloseSnapshotResponse
+	30, // 42: tessera.v1.Feed.Follow:output_type -> tessera.v1.FeedBatch
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_tessera_proto_init() }

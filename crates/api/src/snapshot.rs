@@ -86,6 +86,12 @@ pub fn lifetime_of(request: &pb::OpenSnapshotRequest) -> Result<Duration, Invali
     }
 }
 
+/// `None` if the caller has given none.
+pub fn opening_id_of(request: &pb::OpenSnapshotRequest) -> Result<Option<[u8; 16]>, Invalid> {
+    let id = (!request.opening_id.is_empty()).then(|| request.opening_id[..].try_into());
+    id.transpose().map_err(|_| Invalid::new("opening_id", "must have 16 bytes, or none"))
+}
+
 impl TryFrom<pb::ReadSnapshotRequest> for Read {
     type Error = Invalid;
 

@@ -31,8 +31,8 @@ pub struct SnapshotOptions {
 /// Dropping it closes it in the background.
 pub struct Snapshot {
     client: Client,
-    /// `None` once it is closed.
-    name: Option<Bytes>,
+    /// It has the snapshot's name, or until that is known its opening. `None` once it is closed.
+    closing: Option<pb::CloseSnapshotRequest>,
     at_unix_ns: u64,
     node: Arc<LastNode>,
 }
@@ -44,13 +44,18 @@ impl Client {
     }
 
     pub async fn snapshot_with(&self, options: SnapshotOptions) -> Result<Snapshot, Error> {
-        let node = Arc::default();
         let lifetime_ms = options.lifetime.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u32::MAX);
-        let request = &pb::OpenSnapshotRequest { prefixes: options.prefixes, lifetime_ms };
+        let opening_id = copy(uuid::Uuid::now_v7());
+        let request = &pb::OpenSnapshotRequest { prefixes: options.prefixes, lifetime_ms, opening_id };
+        // If this future is dropped, so is the snapshot, which closes whatever a node has opened.
+        let closing =
+            Some(pb::CloseSnapshotRequest { snapshot: Bytes::new(), opening: Some(request.clone()) });
+        let mut snapshot = Snapshot { client: self.clone(), closing, at_unix_ns: 0, node: Arc::default() };
         let open = |mut node: SnapshotsClient<_>| async move { node.open(request.clone()).await };
-        let pb::OpenSnapshotResponse { snapshot, at_unix_ns } =
-            ask(self, &node, self.deadline(), open).await?;
-        Ok(Snapshot { client: self.clone(), name: Some(snapshot), at_unix_ns, node })
+        let opened = ask(self, &snapshot.node, self.deadline(), open).await?;
+        snapshot.closing = Some(pb::CloseSnapshotRequest { snapshot: opened.snapshot, opening: None });
+        snapshot.at_unix_ns = opened.at_unix_ns;
+        Ok(snapshot)
     }
 }
 
@@ -74,12 +79,13 @@ impl Snapshot {
     /// Lets the nodes free it. If none can be told, it ends with its lifetime.
     pub async fn close(mut self) {
         if let Some(closing) = self.closing() {
-            closing.await;
+            // It goes on if this future is dropped.
+            _ = tokio::spawn(closing).await;
         }
     }
 
     fn closing(&mut self) -> Option<impl Future<Output = ()> + use<>> {
-        let request = pb::CloseSnapshotRequest { snapshot: self.name.take()? };
+        let request = self.closing.take()?;
         let (client, last) = (self.client.clone(), self.node.clone());
         Some(async move {
             let (request, deadline) = (&request, client.deadline().min(Instant::now() + CLOSE_TIMEOUT));
@@ -112,9 +118,9 @@ impl SnapshotPages<'_> {
 
     /// The next page, which is never empty, or `None` at the end. After an error, call it again to try the same page.
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>, Error> {
-        let Snapshot { client, name, node: last, .. } = self.snapshot;
+        let Snapshot { client, closing, node: last, .. } = self.snapshot;
         while let Some(scan) = self.rest.clone() {
-            let (snapshot, suffix) = (name.clone().unwrap_or_default(), self.suffix.clone());
+            let (snapshot, suffix) = (closing.clone().unwrap_or_default().snapshot, self.suffix.clone());
             let request = &pb::ReadSnapshotRequest { snapshot, scan: Some(scan), suffix };
             let read = |mut node: SnapshotsClient<_>| async move { node.read(request.clone()).await };
             let pb::ReadSnapshotResponse { entries, rest } =

@@ -1,5 +1,6 @@
 //! What is asked of a snapshot, and what nodes say to each other about one. From cluster version 10 on.
 
+mod id;
 mod page;
 
 use std::time::Duration;
@@ -8,27 +9,10 @@ use serde::{Deserialize, Serialize};
 pub use tessera_model::PageRow;
 use tessera_model::{Age, Key, RangeId, Span, Timestamp};
 
+pub use self::id::SnapshotId;
 pub use self::page::{Correction, PageMaker, PinId, PinRead, PinnedPage};
 
 pub const LIFETIME_MAX: Duration = Duration::from_hours(1);
-
-/// It must never be used for another snapshot. Its highest 32 bits stand for the caller that has opened it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SnapshotId(pub u128);
-
-impl SnapshotId {
-    const UNIQUE_BITS: u32 = 96;
-
-    /// Only the lowest 96 bits of `unique` count. Every node gives one caller's name the same bits.
-    pub fn new(caller: &str, unique: u128) -> Self {
-        let unique = unique % (1 << Self::UNIQUE_BITS);
-        Self(u128::from(tessera_model::digest(&caller) as u32) << Self::UNIQUE_BITS | unique)
-    }
-
-    pub fn caller(self) -> u32 {
-        (self.0 >> Self::UNIQUE_BITS) as u32
-    }
-}
 
 #[derive(Clone, Debug)]
 pub enum SnapshotRequest {
@@ -36,8 +20,10 @@ pub enum SnapshotRequest {
     Open(Vec<Span>, Duration),
     /// The first page, which ends within its range. The span must not be empty.
     Read(Selection),
-    /// With the spans that it was opened with.
+    /// Closes its whole family. With the spans that it was opened with.
     Close(Vec<Span>),
+    /// Closes only this one, of which its caller has not been told.
+    Abandon(Vec<Span>),
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +44,8 @@ pub enum SnapshotFailure {
     Overloaded,
     #[error("this caller has its share of a node's snapshots open; close some, or wait until they end")]
     TooMany,
+    #[error("this opening has been closed; open another snapshot, with a new id")]
+    Closed,
     #[error("the disks of range {0} are too full for a snapshot; see `tessera status`")]
     DiskShort(RangeId),
     #[error("too few replicas of range {0} have answered; ask again, and see `tessera status` if this lasts")]
@@ -131,5 +119,6 @@ pub enum AboutSnapshot {
     NotYet(u64),
     /// It never will.
     Lacks(u64),
+    /// Of this snapshot, or of the family that the id stands for.
     Release,
 }

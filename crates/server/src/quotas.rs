@@ -58,6 +58,10 @@ impl Allowance {
         Self { caller, quota, left: Mutex::new(left) }
     }
 
+    pub fn rows_a_second(&self) -> Option<u64> {
+        self.quota.rows.map(NonZeroU64::get)
+    }
+
     /// For rows that have been read already.
     pub fn charge_rows(&self, rows: usize) {
         self.left.lock().rows -= rows as f64;

@@ -3,23 +3,27 @@
 mod answer;
 mod read_ahead;
 
+use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use prost::Message;
-use tessera_api::snapshot::{Name, Read, check_prefixes, lifetime_of};
+use tessera_api::snapshot::{Name, Read, check_prefixes, lifetime_of, opening_id_of};
 use tessera_api::{Invalid, MeantCluster, pb};
 use tessera_map::Map;
 use tessera_model::{Action, Key, KeyedStep, RequestView, Span};
 use tessera_node::Handle;
+use tessera_protocol::Body;
 use tessera_protocol::snapshot::{Selection, SnapshotAnswer, SnapshotFailure, SnapshotId, SnapshotRequest};
-use tonic::Status;
 use tonic::codegen::http::request;
 use tonic::metadata::MetadataMap;
+use tonic::{Code, Status};
 
-use self::answer::{ANSWER_BYTES, Answer};
+use self::answer::{ANSWER_BYTES, ANSWER_ROWS_MAX, Answer};
 pub use self::read_ahead::ReadAhead;
 use crate::grpc::{Call, Services};
 use crate::pacer::Request;
+use crate::quotas::Allowance;
 use crate::store::Store;
 
 pub async fn serve(
@@ -42,38 +46,74 @@ pub async fn serve(
             read(call, store, &services.read_ahead, request.try_into()?).await
         }
         Some("Close") => {
-            let name = Name::decode(&pb::CloseSnapshotRequest::decode(message).map_err(malformed)?.snapshot)?;
-            admit(store, &name.spans())?;
-            services.read_ahead.forget(SnapshotId(name.id));
-            let closing = store.node.ask_snapshot(SnapshotId(name.id), SnapshotRequest::Close(name.spans()));
-            call.attend(closing).await?.map_err(status_of)?;
+            let (id, spans) = to_close(store, Message::decode(message).map_err(malformed)?)?;
+            services.read_ahead.forget(id);
+            call.attend(store.node.ask_snapshot(id, SnapshotRequest::Close(spans)))
+                .await?
+                .map_err(status_of)?;
             call.outgoing.send(&&[][..])
         }
         _ => Err(Status::unimplemented("this node has no such call; upgrade it")),
     }
 }
 
-/// A certificate and a quota judge each call as they would a scan of the same keys.
-fn admit(store: &Store, spans: &[Span]) -> Result<(), Status> {
+/// A certificate judges a call as it would a scan of the same keys.
+fn judge(store: &Store, spans: &[Span]) -> Result<Request, Status> {
     let steps = (0..).zip(spans).map(|(index, Span { start, end })| KeyedStep {
         index,
         key: &[],
         action: Action::Scan { start, end, limit: 1, reverse: false },
     });
-    let scans = store.caller.admit(Ok(RequestView::Transact(None, steps.collect())), &store.node)?;
-    let allowance = store.quotas.allowance(store.node.map().borrow().as_ref(), store.caller.origin());
-    store.count(&mut Request::new(&scans), allowance.as_ref(), Instant::now())
+    Ok(Request::new(&store.caller.admit(Ok(RequestView::Transact(None, steps.collect())), &store.node)?))
 }
 
-async fn open(store: &Store, request: pb::OpenSnapshotRequest) -> Result<pb::OpenSnapshotResponse, Status> {
-    let (lifetime, mut prefixes) =
-        (lifetime_of(&request)?, Vec::from_iter(request.prefixes.iter().map(Key::new)));
+/// So does a quota. Returns those scans, and what is left of the quota.
+fn admit(store: &Store, spans: &[Span]) -> Result<(Body, Option<Arc<Allowance>>), Status> {
+    let mut scans = judge(store, spans)?;
+    let allowance = store.quotas.allowance(store.node.map().borrow().as_ref(), store.caller.origin());
+    store.count(&mut scans, allowance.as_ref(), Instant::now())?;
+    Ok((scans.body, allowance))
+}
+
+/// Each call gives another id, of the same family.
+fn name_of(store: &Store, request: &pb::OpenSnapshotRequest) -> Result<Name, Invalid> {
+    let mut prefixes = Vec::from_iter(request.prefixes.iter().map(Key::new));
     if prefixes.is_empty() {
         prefixes = store.caller.readable_prefixes();
     }
     check_prefixes(&prefixes)?;
-    let SnapshotId(id) = SnapshotId::new(store.caller.origin().name(), uuid::Uuid::now_v7().as_u128());
-    let name = Name { id, ends_unix_ms: unix_ms() + lifetime.as_millis() as u64, prefixes };
+    let opening = opening_id_of(request)?.unwrap_or_else(|| uuid::Uuid::now_v7().into_bytes());
+    let sending = NonZeroU32::MIN.saturating_add(fastrand::u32(..));
+    let SnapshotId(id) = SnapshotId::new(store.caller.origin().name(), &opening, sending);
+    Ok(Name { id, ends_unix_ms: unix_ms() + lifetime_of(request)?.as_millis() as u64, prefixes })
+}
+
+/// No quota applies. Anyone can write other prefixes into a name, so only its id says who may close the snapshot.
+fn to_close(store: &Store, request: pb::CloseSnapshotRequest) -> Result<(SnapshotId, Vec<Span>), Status> {
+    let name = match request.opening.filter(|_| request.snapshot.is_empty()) {
+        Some(opening) if opening.opening_id.is_empty() => Err(Invalid::new("opening", "has no opening_id")),
+        Some(opening) => name_of(store, &opening),
+        None => Name::decode(&request.snapshot),
+    }?;
+    let id = SnapshotId(name.id);
+    if id.is_of(store.caller.origin().name()) {
+        store.caller.may_call()?;
+    } else if id.caller().is_none() {
+        // A node of release 0.10.0 has opened it, and would close it for anyone whom this lets in.
+        judge(store, &name.spans())?;
+    } else {
+        judge(store, &[Span::of_prefix(b"")]).map_err(|refusal| match refusal.code() {
+            Code::PermissionDenied => Status::permission_denied(
+                "another caller has opened this snapshot; only that one, or one that may read all keys, can close it",
+            ),
+            _ => refusal,
+        })?;
+    }
+    Ok((id, name.spans()))
+}
+
+async fn open(store: &Store, request: pb::OpenSnapshotRequest) -> Result<pb::OpenSnapshotResponse, Status> {
+    let (lifetime, name @ Name { id, .. }) = (lifetime_of(&request)?, name_of(store, &request)?);
     admit(store, &name.spans())?;
     let mut unclaimed = Unclaimed { node: &store.node, id: SnapshotId(id), spans: Some(name.spans()) };
     let reply = store.node.ask_snapshot(SnapshotId(id), SnapshotRequest::Open(name.spans(), lifetime)).await;
@@ -97,19 +137,22 @@ impl Drop for Unclaimed<'_> {
     fn drop(&mut self) {
         if let Some(spans) = self.spans.take() {
             let (node, id) = (self.node.clone(), self.id);
-            tokio::spawn(async move { node.ask_snapshot(id, SnapshotRequest::Close(spans)).await });
+            tokio::spawn(async move { node.ask_snapshot(id, SnapshotRequest::Abandon(spans)).await });
         }
     }
 }
 
 async fn read(call: &mut Call, store: &Store, read_ahead: &ReadAhead, read: Read) -> Result<(), Status> {
-    admit(store, std::slice::from_ref(&read.span))?;
+    let (scan, allowance) = admit(store, std::slice::from_ref(&read.span))?;
     read.check_span()?;
     let Read { name, span, reverse, suffix, limit } = read;
+    // A page is paid for afterwards, and its caller could send nothing else until a large debt was paid off.
+    let worth = allowance.as_ref().and_then(|it| it.rows_a_second()).filter(|&rows| rows < ANSWER_ROWS_MAX);
+    let (is_large, limit) = (limit.is_none(), limit.into_iter().chain(worth.map(|rows| rows as u32)).min());
     let (id, selection) =
         (SnapshotId(name.id), Selection { span, reverse, suffix, rows_max: limit.unwrap_or(u32::MAX) });
     // This also takes the connection off the threads that serve payments.
-    let _room = limit.is_none().then(|| store.caller.buffer(ANSWER_BYTES));
+    let _room = is_large.then(|| store.caller.buffer(ANSWER_BYTES));
     let reading = async {
         match limit {
             None => read_ahead.next(&store.node, id, selection).await,
@@ -124,10 +167,9 @@ async fn read(call: &mut Call, store: &Store, read_ahead: &ReadAhead, read: Read
         }
         failure => status_of(failure),
     })?;
-    if let Some(allowance) = store.quotas.allowance(store.node.map().borrow().as_ref(), store.caller.origin())
-    {
-        allowance.charge_rows(answer.rows());
-    }
+    let rows = answer.rows();
+    allowance.inspect(|allowance| allowance.charge_rows(rows));
+    store.top.count_page(&scan, rows, answer.bytes(), store.caller.origin(), Instant::now());
     call.outgoing.send(&answer)
 }
 
@@ -142,7 +184,7 @@ fn status_of(failure: SnapshotFailure) -> Status {
     use SnapshotFailure::*;
     let status = match failure {
         NotServing => Status::unavailable,
-        OldVersion | Lost(_) | Unconfirmed(_) => Status::out_of_range,
+        OldVersion | Closed | Lost(_) | Unconfirmed(_) => Status::out_of_range,
         Overloaded | TooMany | DiskShort(_) => Status::resource_exhausted,
         Unanswered(_) => Status::aborted,
     };

@@ -76,6 +76,15 @@ impl Top {
         }
     }
 
+    /// Adds a page of a snapshot, as the answer to the request's one scan.
+    pub fn count_page(&self, request: &Body, rows: usize, bytes: usize, origin: &Origin, now: Instant) {
+        let usage = Usage { rows: rows as f64, bytes: bytes as f64, ..Usage::default() };
+        self.count(request, origin, now, |period| {
+            request.scans().for_each(|scan| period.spans.add_scan(&scan, usage, origin.name()));
+            usage
+        });
+    }
+
     pub fn read(&self, request: &TopRequest, now: Instant) -> TopResponse {
         let (order, limit) = (request.order(), request.limit.min(ENTRIES_MAX) as usize);
         let periods = self.periods_at(now);

@@ -41,7 +41,8 @@ impl Clients {
         let mut spans = Vec::from_iter(self.balances().iter().map(|key| Span::only(key)));
         spans.extend([self.keys.span(), self.keys.span()]);
         let prefixes = vec![Bytes::copy_from_slice(self.keys.prefix.as_bytes())];
-        let (start, request) = (self.elapsed(), pb::OpenSnapshotRequest { prefixes, lifetime_ms: 20_000 });
+        let (start, request) =
+            (self.elapsed(), pb::OpenSnapshotRequest { prefixes, lifetime_ms: 20_000, ..Default::default() });
         let opened = answer(self.any_node().snapshots.clone().open(request)).await?;
         let number = self.record(|history| {
             history.snapshots.push(Snapshot {
@@ -64,7 +65,10 @@ impl Clients {
             }
         }
         _ = answer(
-            self.any_node().snapshots.clone().close(pb::CloseSnapshotRequest { snapshot: opened.snapshot }),
+            self.any_node()
+                .snapshots
+                .clone()
+                .close(pb::CloseSnapshotRequest { snapshot: opened.snapshot, opening: None }),
         )
         .await;
         read

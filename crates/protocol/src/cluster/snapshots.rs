@@ -6,30 +6,33 @@
 //! - `pins` is a holder's part. It keeps the pinned rows, and knows for which keys they give the cut (V2, V3);
 //! - `overlay` gathers the writes that belong to the cut, but came after the pin;
 //! - `pages` has the store read a pin, at the pace of the budgets;
-//! - `reading` asks two replicas for a page, and compares them (V4).
+//! - `reading` asks two replicas for a page, and compares them (V4);
+//! - `closing` has a quorum release their pins, and by `polls` the other holders learn of that (V6).
 //!
 //! In the overlay a tally counts with its delta, since its sum may have a later one. A pin that came too late to be below
 //! the time is dropped.
 
+mod closing;
 mod opening;
 mod overlay;
 mod pages;
 mod pins;
+mod polls;
 mod reading;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessera_map::{Generation, Map};
-use tessera_model::{Instant, NodeId, Span, Ticket};
+use tessera_model::{Instant, Key, NodeId, Span, Ticket};
 
-use self::{opening::Openings, pages::Pages, pins::Pins, reading::Readings};
+use self::{closing::Closings, opening::Openings, pages::Pages, pins::Pins, polls::Polls, reading::Readings};
 use crate::Limits;
 use crate::context::{Context, Timer};
 use crate::format::disk::{ReadId, StoreWork};
 use crate::format::message::Message;
 use crate::format::snapshot::{
-    AboutSnapshot, PinId, PinnedPage, SnapshotAnswer, SnapshotFailure, SnapshotId, SnapshotRequest,
+    AboutSnapshot, PinId, PinnedPage, Selection, SnapshotFailure, SnapshotId, SnapshotRequest,
 };
 use crate::replica::Replicas;
 
@@ -46,6 +49,8 @@ pub(crate) struct Snapshots {
     pins: Pins,
     pages: Pages,
     readings: Readings,
+    closings: Closings,
+    polls: Polls,
     due_at: Option<Instant>,
 }
 
@@ -66,11 +71,13 @@ impl Snapshots {
             }
             SnapshotRequest::Read(selection) => self.readings.begin(context, ticket, id, selection),
             SnapshotRequest::Close(spans) => {
-                self.openings.fail(context, id, SnapshotFailure::NotServing);
-                for node in holders(&context.map, &spans) {
-                    tell(context, node, id, AboutSnapshot::Release);
-                }
-                context.output.snapshots.push((ticket, Ok(SnapshotAnswer::Closed)));
+                self.openings.fail(context, id.family(), SnapshotFailure::Closed);
+                // A holder of release 0.10.0 knows no families.
+                self.closings.begin(context, ticket, vec![id, id.family()], &spans)
+            }
+            SnapshotRequest::Abandon(spans) => {
+                self.openings.fail(context, id, SnapshotFailure::Closed);
+                self.closings.begin(context, ticket, vec![id], &spans)
             }
         }
         self.set_timer(context);
@@ -84,13 +91,16 @@ impl Snapshots {
         id: SnapshotId,
         message: AboutSnapshot,
     ) {
-        let Self { openings, pins, pages, readings, .. } = self;
+        let Self { openings, pins, pages, readings, closings, polls, .. } = self;
         match message {
             AboutSnapshot::Pin(spans, millis) => {
                 pins.on_request(context, from, id, &spans, Duration::from_millis(millis.into()))
             }
             AboutSnapshot::Cut(time, age) => pins.on_cut(context, from, id, time, age),
-            AboutSnapshot::Release => pins.release(context, id),
+            AboutSnapshot::Release => {
+                pins.release(context, id);
+                openings.fail(context, id, SnapshotFailure::Closed)
+            }
             AboutSnapshot::Read(nonce, selection) => {
                 pages.on_request(context, replicas, pins, (from, id, nonce), selection)
             }
@@ -102,7 +112,11 @@ impl Snapshots {
                 readings.on_word(context, from, nonce, reading::Word::Page(page, is_witness))
             }
             AboutSnapshot::NotYet(nonce) => readings.on_word(context, from, nonce, reading::Word::NotYet),
-            AboutSnapshot::Lacks(nonce) => readings.on_word(context, from, nonce, reading::Word::Lacks),
+            AboutSnapshot::Lacks(nonce) => {
+                closings.on_lacks(context, from, nonce);
+                polls.on_lacks(context, pins, from, id, nonce);
+                readings.on_word(context, from, nonce, reading::Word::Lacks)
+            }
         }
         self.set_timer(context);
     }
@@ -132,12 +146,19 @@ impl Snapshots {
             self.pins.tend(context, replicas);
             self.openings.tend(context);
             self.readings.tend(context);
+            self.closings.tend(context);
+            self.polls.tend(context, &self.pins);
             self.set_timer(context);
         }
     }
 
     fn set_timer(&mut self, context: &mut Context) {
-        let pauses = [self.pins.pause(context), self.openings.pause(context), self.readings.pause(context)];
+        let pauses = [
+            self.pins.pause(context),
+            self.openings.pause(context),
+            self.readings.pause(context),
+            self.closings.pause(context),
+        ];
         let due = pauses.into_iter().flatten().min().map(|pause| context.now() + pause);
         if let Some(due) = due.filter(|&due| self.due_at.is_none_or(|at| due < at)) {
             context.agenda.wake(*self.due_at.insert(due), Timer::Snapshots);
@@ -147,6 +168,13 @@ impl Snapshots {
 
 fn tell(context: &mut Context, node: NodeId, id: SnapshotId, message: AboutSnapshot) {
     context.send(node, Message::Snapshot(id, Box::new(message)));
+}
+
+/// Asks for the span's first key. Only a node that will never have it answers [`AboutSnapshot::Lacks`].
+fn ask_whether_it_lacks(context: &mut Context, node: NodeId, id: SnapshotId, nonce: u64, span: &Span) {
+    let span = Span::from(span.start.clone()..Key::new([&span.start[..], &[0]].concat()));
+    let selection = Selection { span, reverse: false, suffix: Key::default(), rows_max: 1 };
+    tell(context, node, id, AboutSnapshot::Read(nonce, selection));
 }
 
 fn holders(map: &Map, spans: &[Span]) -> BTreeSet<NodeId> {

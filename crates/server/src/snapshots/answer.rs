@@ -10,7 +10,9 @@ use tessera_protocol::snapshot::{
 
 /// An answer takes no further page once it has so much.
 pub const ANSWER_BYTES: usize = 1 << 20;
-/// Nor does it wait for one after so long. Its caller would take the node for slow.
+/// About as many of the smallest rows fit into that.
+pub const ANSWER_ROWS_MAX: u64 = 1 << 16;
+/// An answer waits for no further page after so long. Its caller would take the node for slow.
 pub const GATHERING: Duration = Duration::from_millis(20);
 
 /// A [`pb::ReadSnapshotResponse`](tessera_api::pb::ReadSnapshotResponse).
@@ -50,6 +52,10 @@ impl Answer {
 
     pub fn wants_more(&self) -> bool {
         !self.rest.span.is_empty() && self.rest.rows_max > 0 && self.bytes < ANSWER_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn rows(&self) -> usize {

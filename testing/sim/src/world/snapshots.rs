@@ -4,6 +4,7 @@
 mod script;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tessera_check::{Page, Snapshot};
@@ -42,6 +43,8 @@ impl Readers {
 #[derive(Default)]
 struct Reader {
     caller: &'static str,
+    /// The earlier reader whose opening this one sends again.
+    twin_of: Option<usize>,
     /// Its place among the history's snapshots, once it is open.
     record: Option<usize>,
     age: Age,
@@ -89,11 +92,11 @@ impl World {
         let Readers { all, calls, last_ticket, .. } = &mut self.readers;
         (*last_ticket, all[reader].reply) = (last_ticket.next(), None);
         calls.insert(*last_ticket, (reader, request.clone(), self.now));
-        let input = Input::Snapshot(
-            *last_ticket,
-            SnapshotId::new(all[reader].caller, reader as u128),
-            Box::new(request),
-        );
+        let Reader { caller, twin_of, .. } = all[reader];
+        let (opening, sending) =
+            (twin_of.unwrap_or(reader) as u64, NonZeroU32::MIN.saturating_add(reader as u32));
+        let id = SnapshotId::new(caller, &opening.to_be_bytes(), sending);
+        let input = Input::Snapshot(*last_ticket, id, Box::new(request));
         self.give(machine, input);
     }
 
@@ -274,7 +277,7 @@ fn name(reply: &SnapshotReply) -> &'static str {
             "no-room"
         }
         Err(SnapshotFailure::Unanswered(_)) => "unanswered",
-        Err(SnapshotFailure::Lost(_)) => "lost",
+        Err(SnapshotFailure::Lost(_) | SnapshotFailure::Closed) => "lost",
         Err(SnapshotFailure::Unconfirmed(_)) => "unconfirmed",
     }
 }

@@ -1,4 +1,4 @@
-//! Snapshots (V1 to V5).
+//! Snapshots (V1 to V6).
 
 use tessera_model::Key;
 use tessera_protocol::disk::Headroom;
@@ -332,6 +332,110 @@ fn a_caller_takes_only_half_of_the_pins_that_others_leave() {
         };
         (0..70).take_while(open).count()
     });
-    assert_eq!(opened, [32, 16, 8, 0]);
+    assert_eq!(opened, [64, 32, 16, 0]);
+    cluster.finish();
+}
+
+fn pins(cluster: &Script) -> [usize; 3] {
+    [1, 2, 3].map(|machine| cluster.pins(machine))
+}
+
+/// `V5-twins-take-places`, `V5-twins-without-end`.
+#[test]
+fn the_sendings_of_one_opening_take_one_place() {
+    let mut cluster = cluster(ONE);
+    let first = cluster.snapshot(7);
+    let twins = [8, 9, 7, 8].map(|machine| {
+        let twin = cluster.begin_twin(machine, first);
+        cluster.await_snapshot(twin).err()
+    });
+    assert_eq!(twins, [None, None, None, Some(SnapshotFailure::TooMany)]);
+    let open = |_: &u32| {
+        let snapshot = cluster.begin_snapshot(7, HOUR);
+        cluster.await_snapshot(snapshot).is_ok()
+    };
+    assert_eq!((0..70).take_while(open).count(), 63);
+    cluster.finish();
+}
+
+/// `V6-twins-stay`, `V6-late-twin`, `V6-abandons-the-family`.
+#[test]
+fn all_the_sendings_of_an_opening_are_closed_together_even_one_that_comes_later() {
+    let (mut cluster, first) = outdated(ONE);
+    let [_, given_up] = [8, 9].map(|machine| {
+        let twin = cluster.begin_twin(machine, first);
+        cluster.await_snapshot(twin).map(|_| twin).unwrap()
+    });
+    cluster.abandon_snapshot(9, given_up);
+    cluster.run_for(ms(500));
+    assert_eq!((pins(&cluster), read(&mut cluster, first).unwrap().as_str()), ([2; 3], "k0=1,"));
+    cluster.close_snapshot(7, first);
+    cluster.run_for(ms(10));
+    assert_eq!(pins(&cluster), [0; 3]);
+    let late = cluster.begin_twin(8, first);
+    assert_eq!(cluster.await_snapshot(late), Err(SnapshotFailure::Closed));
+    cluster.finish();
+}
+
+/// `V6-no-polls`. Nobody who was told of the closing remembers it.
+#[test]
+fn a_holder_that_has_missed_a_closing_learns_of_it_from_the_others() {
+    let (mut cluster, snapshot) = outdated(&[&[1, 2, 3], &[1, 2, 3], &[1, 4, 5]]);
+    let away = cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && about(message).is_some());
+    cluster.close_snapshot(7, snapshot);
+    cluster.run_for(ms(10));
+    assert!(cluster.has_answered_reader(snapshot));
+    [7, 2, 3].into_iter().for_each(|machine| restart(&mut cluster, machine));
+    assert_eq!(pins(&cluster), [1, 0, 0]);
+    cluster.lift(away);
+    cluster.run_for(ms(3000));
+    assert_eq!(pins(&cluster), [0; 3]);
+    cluster.finish();
+}
+
+/// `V6-one-lack-ends-a-pin`.
+#[test]
+fn a_snapshot_that_nobody_reads_stays_although_one_holder_lacks_it() {
+    let (mut cluster, snapshot) = outdated(ONE);
+    restart(&mut cluster, 3);
+    cluster.run_for(ms(30_000));
+    assert_eq!(read(&mut cluster, snapshot).unwrap(), "k0=1,");
+    cluster.finish();
+}
+
+/// `V6-closed-once`.
+#[test]
+fn a_closing_that_reaches_no_quorum_is_answered_and_goes_on() {
+    let (mut cluster, snapshot) = outdated(ONE);
+    let cut_off = cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 7 && parcel.to.0 != 1 && about(message).is_some()
+    });
+    cluster.close_snapshot(7, snapshot);
+    cluster.run_for(ms(20_000));
+    assert_eq!((cluster.has_answered_reader(snapshot), pins(&cluster)), (true, [0, 1, 1]));
+    cluster.lift(cut_off);
+    cluster.run_for(ms(3000));
+    assert_eq!(pins(&cluster), [0; 3]);
+    cluster.finish();
+}
+
+/// `V5-empty-pin`.
+#[test]
+fn a_pin_goes_when_its_keys_have_left_the_node() {
+    let (mut cluster, _) = outdated(ONE);
+    move_and_settle(&mut cluster, 1, 4);
+    cluster.run_for(ms(500));
+    assert_eq!(pins(&cluster), [0, 1, 1]);
+    cluster.finish();
+}
+
+/// `V5-ends-before-it-opens`.
+#[test]
+fn a_snapshot_whose_lifetime_is_shorter_than_its_opening_opens_and_ends() {
+    let mut cluster = cluster(ONE);
+    let snapshot = cluster.begin_snapshot(7, ms(1));
+    cluster.await_snapshot(snapshot).unwrap();
+    cluster.run_for(ms(500));
+    assert_eq!(read(&mut cluster, snapshot), Err(SnapshotFailure::Lost(RangeId(1))));
     cluster.finish();
 }

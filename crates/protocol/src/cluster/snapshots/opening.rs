@@ -111,12 +111,12 @@ impl Openings {
         hopeless.into_iter().for_each(|range| self.fail(context, id, SnapshotFailure::DiskShort(range)));
     }
 
-    /// It does nothing to one that has been answered.
-    pub fn fail(&mut self, context: &mut Context, id: SnapshotId, failure: SnapshotFailure) {
-        let Some(ticket) = self.0.get(&id).and_then(|opening| opening.ticket) else { return };
-        context.output.snapshots.push((ticket, Err(failure)));
-        let nodes = self.0.remove(&id).into_iter().flat_map(|opening| opening.nodes);
-        nodes.for_each(|node| tell(context, node, id, AboutSnapshot::Release));
+    /// Fails all that the id covers, except those that have been answered.
+    pub fn fail(&mut self, context: &mut Context, which: SnapshotId, failure: SnapshotFailure) {
+        for (id, opening) in self.0.extract_if(.., |&id, it| which.covers(id) && it.ticket.is_some()) {
+            context.output.snapshots.extend(opening.ticket.map(|ticket| (ticket, Err(failure.clone()))));
+            opening.nodes.into_iter().for_each(|node| tell(context, node, id, AboutSnapshot::Release));
+        }
     }
 
     pub fn tend(&mut self, context: &mut Context) {

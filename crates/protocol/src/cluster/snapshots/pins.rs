@@ -4,7 +4,7 @@
 //! are watched, until the replica has every one below that time. The pinned rows and those writes are then the cut (V2). Keys
 //! whose rows are cleared or replaced are given up (V3).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rangemap::{RangeMap, RangeSet};
@@ -17,13 +17,18 @@ use crate::format::disk::{Headroom, StoreEdit, StoreWork};
 use crate::format::snapshot::{AboutSnapshot, Correction, LIFETIME_MAX, PinId, Selection, SnapshotId};
 use crate::replica::{Replica, Replicas};
 
-const PINS_MAX: usize = 64;
+/// For families. Half of them are what one caller can have.
+const PLACES_MAX: usize = 128;
+const TWINS_MAX: usize = 4;
+/// So many closed families are remembered, to refuse a sending of theirs that comes late.
+const CLOSED_MAX: usize = 4096;
 /// So many ranges are fenced in one turn, so that no transaction waits behind all of a node's.
 const FENCES_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Pins {
     all: BTreeMap<SnapshotId, Pin>,
+    closed: VecDeque<SnapshotId>,
     last: PinId,
     next_at: Instant,
     /// The last turn has fenced as many ranges as it may.
@@ -93,7 +98,9 @@ impl Pins {
         spans: &[Span],
         lifetime: Duration,
     ) {
-        if context.node.headroom < Headroom::Ample {
+        if self.closed.contains(&id.family()) {
+            return tell(context, from, id, AboutSnapshot::Release);
+        } else if context.node.headroom < Headroom::Ample {
             return tell(context, from, id, AboutSnapshot::DiskShort);
         } else if !self.all.contains_key(&id) && !self.has_room_for(id) {
             return tell(context, from, id, AboutSnapshot::TooMany);
@@ -113,7 +120,11 @@ impl Pins {
 
     /// A caller gets another only while it has fewer than are free. So it takes at most half of what the others leave.
     fn has_room_for(&self, id: SnapshotId) -> bool {
-        self.all.keys().filter(|other| other.caller() == id.caller()).count() < PINS_MAX - self.all.len()
+        let families = BTreeSet::from_iter(self.all.keys().map(|other| other.family()));
+        if families.contains(&id.family()) {
+            return self.ids().filter(|&other| id.family().covers(other)).count() < TWINS_MAX;
+        }
+        families.iter().filter(|other| other.caller() == id.caller()).count() < PLACES_MAX - families.len()
     }
 
     pub fn on_cut(&mut self, context: &mut Context, from: NodeId, id: SnapshotId, time: Timestamp, age: Age) {
@@ -121,7 +132,7 @@ impl Pins {
         let pin = self.all.get_mut(&id);
         let rows = pin.and_then(|pin| pin.rows.as_mut().inspect(|_| pin.probe = None));
         let Some(rows) = rows.filter(|rows| rows.unwritten <= time && rows.age <= age) else {
-            self.release(context, id);
+            self.end(context, |other| other == id);
             return tell(context, from, id, AboutSnapshot::Ready(vec![]));
         };
         if rows.cut.is_none() {
@@ -133,9 +144,32 @@ impl Pins {
         tell(context, from, id, AboutSnapshot::Ready(ready.collect()));
     }
 
-    pub fn release(&mut self, context: &mut Context, id: SnapshotId) {
-        let rows = self.all.remove(&id).and_then(|pin| pin.rows);
+    pub fn release(&mut self, context: &mut Context, which: SnapshotId) {
+        self.end(context, |id| which.covers(id));
+        if which == which.family() && !self.closed.contains(&which) {
+            self.closed.truncate(CLOSED_MAX - 1);
+            self.closed.push_front(which);
+        }
+    }
+
+    fn end(&mut self, context: &mut Context, is_meant: impl Fn(SnapshotId) -> bool) {
+        let rows = self.all.extract_if(.., |&id, _| is_meant(id)).filter_map(|(_, pin)| pin.rows);
         context.output.store.extend(rows.map(|rows| StoreWork::Unpin(rows.id)));
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = SnapshotId> {
+        self.all.keys().copied()
+    }
+
+    /// Some keys that the pin still has, once it knows its time.
+    pub fn first_keys(&self, id: SnapshotId) -> Option<Span> {
+        let rows = self.all.get(&id)?.rows.as_ref().filter(|rows| rows.cut.is_some())?;
+        let keys = rows.ready.iter().map(|it| it.0).chain(rows.unready.iter().map(|it| it.0)).next()?;
+        Some(keys.clone().into())
+    }
+
+    pub fn give_up(&mut self, id: SnapshotId, span: &Span) {
+        self.all.get_mut(&id).into_iter().flat_map(|pin| &mut pin.rows).for_each(|rows| rows.give_up(span));
     }
 
     pub fn on_stored(&mut self, id: PinId) {
@@ -165,8 +199,8 @@ impl Pins {
     }
 
     pub fn tend(&mut self, context: &mut Context, replicas: &mut Replicas) {
-        let ended = self.all.iter().filter(|(_, pin)| pin.has_ended(context)).map(|(&id, _)| id);
-        Vec::from_iter(ended).into_iter().for_each(|id| self.release(context, id));
+        let ended = Vec::from_iter(self.ids().filter(|id| self.all[id].has_ended(context)));
+        self.end(context, |id| ended.contains(&id));
         let (may_pin, mut fences_left) = (self.next_at <= context.now(), FENCES_MAX);
         for (&id, pin) in &mut self.all {
             let is_new = may_pin && pin.rows.is_none();
@@ -230,8 +264,14 @@ impl Pin {
     /// V5: old rows cannot be compacted away while they are pinned, so a pin makes way for writes.
     fn has_ended(&self, context: &Context) -> bool {
         let age = context.now() - self.since;
-        age >= if self.time().is_some() { self.lifetime } else { context.timing.cut_patience() }
-            || context.node.headroom < Headroom::Ample
+        let lasts = match self.rows.as_ref().filter(|rows| rows.cut.is_some()) {
+            None => context.timing.cut_patience(),
+            // Its opener may be waiting for it, however short its lifetime is.
+            Some(rows) if !rows.unready.is_empty() => self.lifetime.max(context.timing.request),
+            Some(rows) if rows.ready.is_empty() => Duration::ZERO,
+            Some(_) => self.lifetime,
+        };
+        age >= lasts || context.node.headroom < Headroom::Ample
     }
 
     /// As for any cut (C3).
@@ -283,12 +323,16 @@ impl PinnedRows {
         Self { id, is_given: false, is_stored: false, unwritten, age, cut: None, unready, ready, overlay }
     }
 
+    fn give_up(&mut self, span: &Span) {
+        self.unready.remove(span.keys());
+        self.ready.remove(span.keys());
+    }
+
     fn watch(&mut self, edit: &StoreEdit) {
         if let StoreEdit::Clear(span) | StoreEdit::Install(_, span) = edit
             && !span.is_empty()
         {
-            self.unready.remove(span.keys());
-            self.ready.remove(span.keys());
+            self.give_up(span);
         }
         match (edit.writes().filter(|_| !self.unready.is_empty()), self.cut) {
             (Some(writes), Some((time, _))) => {

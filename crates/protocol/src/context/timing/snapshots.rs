@@ -20,6 +20,21 @@ impl Timing {
         self.straggler + self.pin_spacing()
     }
 
+    /// How long a closing waits for its quorums before it is answered. By then its caller has asked another node too.
+    pub(crate) fn closing_patience(&self) -> Duration {
+        self.straggler * 5 / 4
+    }
+
+    /// When a closing that has lasted so long asks again.
+    pub(crate) fn closing_retry(&self, age: Duration) -> Duration {
+        (age / 4).min(self.pin_poll()).max(self.cut_retry())
+    }
+
+    /// How often a holder asks whether the others still have a snapshot.
+    pub(crate) fn pin_poll(&self) -> Duration {
+        self.gossip * 2
+    }
+
     /// How long attempts from before a snapshot's time may still get their votes, so that its fence refuses none.
     pub(crate) fn cut_grace(&self) -> Duration {
         (self.quiet / 4).max(self.round * 4).min(self.fence)

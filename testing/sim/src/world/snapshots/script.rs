@@ -18,8 +18,19 @@ impl Script {
     }
 
     pub fn begin_snapshot_as(&mut self, caller: &'static str, machine: u32, lifetime: Duration) -> usize {
+        self.begin_reader(Reader { caller, ..Reader::default() }, machine, lifetime)
+    }
+
+    /// Sends that snapshot's opening again.
+    pub fn begin_twin(&mut self, machine: u32, of: usize) -> usize {
+        let twin =
+            Reader { caller: self.world.readers.all[of].caller, twin_of: Some(of), ..Reader::default() };
+        self.begin_reader(twin, machine, Duration::from_hours(1))
+    }
+
+    fn begin_reader(&mut self, reader: Reader, machine: u32, lifetime: Duration) -> usize {
         let number = self.world.readers.all.len();
-        self.world.readers.all.push(Reader { caller, ..Reader::default() });
+        self.world.readers.all.push(reader);
         self.world.ask_about_snapshot(
             MachineId(machine),
             number,
@@ -75,6 +86,14 @@ impl Script {
 
     pub fn close_snapshot(&mut self, machine: u32, number: usize) {
         self.world.ask_about_snapshot(MachineId(machine), number, SnapshotRequest::Close(vec![Span::data()]));
+    }
+
+    pub fn abandon_snapshot(&mut self, machine: u32, number: usize) {
+        self.world.ask_about_snapshot(
+            MachineId(machine),
+            number,
+            SnapshotRequest::Abandon(vec![Span::data()]),
+        );
     }
 
     pub fn has_answered_reader(&self, number: usize) -> bool {

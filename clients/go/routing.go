@@ -30,6 +30,8 @@ type routing struct {
 	starts       []string
 	// For each range, in the order in which to ask them.
 	replicas [][]*link
+	// One that the certificate covers.
+	ownPrefix string
 }
 
 func clusterOf(told *pb.RoutingResponse) string { return fmt.Sprintf("%016x", told.Cluster) }
@@ -43,7 +45,7 @@ func isUsable(told *pb.RoutingResponse) bool {
 
 // newRouting takes a usable map, or nil if there is none yet.
 func newRouting(told *pb.RoutingResponse, seeds []string, linkTo func(linkName) *link) *routing {
-	r, sharers := &routing{epoch: told.GetEpoch()}, map[string]int{}
+	r, sharers := &routing{epoch: told.GetEpoch(), ownPrefix: string(told.GetOwnPrefix())}, map[string]int{}
 	for _, node := range told.GetNodes() {
 		r.nodes = append(r.nodes, linkTo(linkName{node.ClientAddress, sharers[node.ClientAddress] % linksPerBalancer}))
 		sharers[node.ClientAddress]++

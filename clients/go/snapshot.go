@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/google/uuid"
 	"google.golang.org/grpc"
 
 	pb "tessera.example/tessera.git/clients/go/tesserapb"
@@ -43,12 +44,15 @@ func (c *Client) Snapshot(ctx context.Context, options SnapshotOptions) (*Snapsh
 		return nil, invalid("a snapshot cannot last for %v", options.Lifetime)
 	}
 	milliseconds := math.Ceil(float64(options.Lifetime) / float64(time.Millisecond))
-	s, question := &Snapshot{cluster: c.cluster}, &pb.OpenSnapshotRequest{LifetimeMs: uint32(min(milliseconds, math.MaxUint32))}
+	s, id := &Snapshot{cluster: c.cluster, home: c.cluster.routing.Load().ownPrefix}, uuid.New()
+	question := &pb.OpenSnapshotRequest{LifetimeMs: uint32(min(milliseconds, math.MaxUint32)), OpeningId: id[:]}
 	for _, prefix := range options.Prefixes {
 		s.home, question.Prefixes = prefix, append(question.Prefixes, []byte(prefix))
 	}
 	opened, err := askAbout(ctx, s, pb.SnapshotsClient.Open, question)
 	if err != nil {
+		// A node may have opened it all the same.
+		go s.close(&pb.CloseSnapshotRequest{Opening: question})
 		return nil, err
 	}
 	s.At, s.name = time.Unix(0, int64(opened.AtUnixNs)), opened.Snapshot
@@ -90,10 +94,12 @@ func (s *Snapshot) Scan(ctx context.Context, scan Scan, suffix string) iter.Seq2
 }
 
 // Close lets the nodes free the snapshot. If none can be told, it ends with its lifetime.
-func (s *Snapshot) Close() error {
+func (s *Snapshot) Close() error { return s.close(&pb.CloseSnapshotRequest{Snapshot: s.name}) }
+
+func (s *Snapshot) close(question *pb.CloseSnapshotRequest) error {
 	ctx, cancel := context.WithTimeout(context.Background(), min(closeTimeout, s.cluster.options.Timeout))
 	defer cancel()
-	_, err := askAbout(ctx, s, pb.SnapshotsClient.Close, &pb.CloseSnapshotRequest{Snapshot: s.name})
+	_, err := askAbout(ctx, s, pb.SnapshotsClient.Close, question)
 	return err
 }
 

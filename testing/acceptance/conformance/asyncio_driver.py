@@ -39,7 +39,11 @@ async def use_snapshot(client: AsyncClient, verb: str, name: str, keys: str, sec
     if verb == "snapshot-get":
         return value_of(await snapshot.get(keys))
     if verb == "snapshot-close":
-        await block.aclose()
+        closing = asyncio.create_task(block.aclose())
+        if keys == "cancelled":
+            asyncio.get_running_loop().call_soon(closing.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await closing
         return "closed"
     total = Sum()
     async for entry in snapshot.scan(scan_of(keys, limit), suffix=given(second)):

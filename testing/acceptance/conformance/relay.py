@@ -33,6 +33,7 @@ class Relay:
         self.before_outcome: Callable[[], object] = lambda: None
         self.before_routing: Callable[[str, admin_pb2.RoutingRequest], object] = lambda *_: None
         self.after_routing: Callable[[admin_pb2.RoutingResponse], object] = lambda _: None
+        self.after_opening: Callable[[], object] = lambda: None
         self.cut_off: dict[str, grpc.StatusCode] = {}
         """These nodes keep their connections, and fail every transaction."""
         node = grpc.insecure_channel(cluster.nodes["n1"]["addr"], CHANNEL_OPTIONS)
@@ -43,11 +44,14 @@ class Relay:
     def pass_on(self, request: pb.TransactRequest) -> pb.TransactResponse:
         return pb.TransactResponse.FromString(self.call("Store/Transact", request.SerializeToString()))
 
-    def call(self, method: str, body: bytes) -> bytes:
+    def call_once(self, method: str, body: bytes) -> bytes:
         call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(f"/tessera.v1.{method}")
+        return call(body, timeout=PATIENCE)
+
+    def call(self, method: str, body: bytes) -> bytes:
         while True:
             try:
-                return call(body, timeout=PATIENCE)
+                return self.call_once(method, body)
             except grpc.RpcError as error:
                 if error.code() not in (grpc.StatusCode.ABORTED, grpc.StatusCode.RESOURCE_EXHAUSTED):
                     raise Failure(error.code(), error.details() or "") from None
@@ -60,7 +64,9 @@ class Relay:
             "GetOutcome": unary(self._outcome),
             "TransactStream": grpc.stream_stream_rpc_method_handler(partial(self._stream, node)),
         }
+        snapshots: Handlers = {it: unary(partial(self.call, f"Snapshots/{it}")) for it in ("Read", "Close")}
         services = {
+            "tessera.v1.Snapshots": snapshots | {"Open": unary(self._open)},
             "tessera.v1.Store": store,
             "tessera.v1.Admin": {"Routing": unary(partial(self._routing, node))},
         }
@@ -78,6 +84,11 @@ class Relay:
             node.client_address = self.advertised[node.name]
         self.after_routing(response)
         return response.SerializeToString()
+
+    def _open(self, body: bytes) -> bytes:
+        opened = self.call("Snapshots/Open", body)
+        self.after_opening()
+        return opened
 
     def _outcome(self, body: bytes) -> bytes:
         self.before_outcome()

@@ -11,6 +11,8 @@ from threading import Event
 from cluster import PATIENCE, Cluster, eventually, started
 from drivers import Driver, clients
 from tessera import Client, Transaction
+from tessera._waiting import finish
+from tessera._wire import tessera_pb2 as pb
 
 ACCOUNTS = 30_000
 OPENING = 100
@@ -155,3 +157,37 @@ def test_a_snapshot_keeps_to_its_prefixes_its_certificate_and_its_lifetime(
         )
     )
     expect_rejection(drivers, "snapshot-get brief ours/a - -", "lifetime is over")
+
+
+def test_a_quota_makes_a_trial_balance_slow_and_top_shows_its_rows(stack: ExitStack, three: Cluster) -> None:
+    client = stack.enter_context(Client(three.addresses, timeout=PATIENCE))
+    open_accounts(client)
+    drivers = drivers_of(stack, three)
+    open_all(drivers, f"books acct/ {LONG_MS}")
+    books = client.snapshot("acct/")._reads
+    three.tessera("quota set 127.0.0.1 --rows 500")
+
+    def is_limited() -> bool:
+        entries, _ = finish(books._page(pb.Scan(start=b"acct/", end=b"acct/00000600"), b""))
+        return len(entries) == 500
+
+    eventually(is_limited)
+    expect(
+        drivers,
+        "snapshot-sum books acct/00000 - 10",
+        ["sum", "1000", "100000", FIRST, "acct/00000999/balance"],
+    )
+    spans = json.loads(three.tessera("top --json"))["spans"]
+    assert any(it["per_second"]["rows"] > 0 for it in spans), spans
+
+
+def test_a_snapshot_without_prefixes_asks_for_nothing_that_is_denied(
+    stack: ExitStack, secured: Cluster
+) -> None:
+    drivers = drivers_of(stack, secured, secured.certify("read-only auditor --prefix ours/"))
+    # Each opening waits for its pins, which is long enough for its node to be probed.
+    for _ in range(3):
+        open_all(drivers, f"books - {LONG_MS}")
+        expect(drivers, "snapshot-close books - - -", ["closed"])
+    for name, node in secured.nodes.items():
+        assert "audit: denied" not in Path(node["log"]).read_text(), name

@@ -21,6 +21,8 @@ class Routing:
     starts: tuple[bytes, ...] = ()
     replicas: tuple[tuple[str, ...], ...] = ()
     """For each range, its nodes' addresses in the order in which to ask them."""
+    own_prefix: bytes = b""
+    """One that the certificate covers."""
 
     @classmethod
     def read(cls, response: pb.RoutingResponse) -> Routing:
@@ -33,9 +35,8 @@ class Routing:
             first = 0 if response.ranked else route.id % max(1, len(replicas))
             return replicas[first:] + replicas[:first]
 
-        return cls(
-            response.epoch, addresses, tuple(route.start for route in ranges), tuple(map(in_order, ranges))
-        )
+        starts = tuple(route.start for route in ranges)
+        return cls(response.epoch, addresses, starts, tuple(map(in_order, ranges)), response.own_prefix)
 
     def replicas_of(self, key: bytes) -> tuple[str, ...]:
         return self.replicas[max(0, bisect_right(self.starts, key) - 1)] if self.replicas else ()

@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import math
+import os
 from collections.abc import AsyncIterator, Iterable, Iterator
 from itertools import chain
 from typing import Self
 
 from google.protobuf.message import Message
 
+from . import _threads
 from ._connection import Request
 from ._errors import Error, Rejected
 from ._receipt import Entry, read_entry
@@ -46,9 +49,11 @@ class AsyncSnapshot:
                 yield entry
 
     async def close(self) -> None:
-        request = pb.CloseSnapshotRequest(snapshot=self._name)
-        with contextlib.suppress(Error):
-            await ask(self._session, "Close", request, self._home, min(CLOSE_TIMEOUT, self._session._timeout))
+        # A thread tells the nodes, so cancelling this task does not keep it from that.
+        await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, self._close))
+
+    def _close(self) -> None:
+        close(self._session, pb.CloseSnapshotRequest(snapshot=self._name), self._home)
 
     async def _page(self, scan: pb.Scan, suffix: bytes) -> tuple[list[Entry], pb.Scan | None]:
         """Its entries, and what is left to read."""
@@ -81,7 +86,7 @@ class Snapshot:
 
     def close(self) -> None:
         """Lets the nodes free it. If none can be told, it ends with its lifetime."""
-        finish(self._reads.close())
+        self._reads._close()
 
     def __enter__(self) -> Self:
         return self
@@ -99,20 +104,34 @@ async def open_snapshot(session: Session, prefixes: Iterable[Data], lifetime: fl
     if not lifetime > 0:
         raise Rejected("INVALID_ARGUMENT", f"a snapshot cannot last for {lifetime} s")
     request = pb.OpenSnapshotRequest(
-        prefixes=map(encode, prefixes), lifetime_ms=math.ceil(min(lifetime * 1000, UINT32_MAX))
+        prefixes=map(encode, prefixes),
+        lifetime_ms=math.ceil(min(lifetime * 1000, UINT32_MAX)),
+        opening_id=os.urandom(16),
     )
     # All its calls go to one node, which reads ahead for them.
-    home = next(iter(request.prefixes), b"")
-    opened = pb.OpenSnapshotResponse.FromString(await ask(session, "Open", request, home))
-    return AsyncSnapshot(session, home, opened)
+    home = next(iter(request.prefixes), session._cluster.routing.own_prefix)
+    try:
+        opened = pb.OpenSnapshotResponse.FromString(await ask(session, "Open", request, home))
+        return AsyncSnapshot(session, home, opened)
+    except BaseException:
+        # A node may have opened it all the same.
+        given_up = pb.CloseSnapshotRequest(opening=request)
+        _threads.start(lambda: close(session, given_up, home, is_own=True), lambda _: None)
+        raise
 
 
 def scan_message(scan: Scan) -> pb.Scan:
     return pb.Scan(start=encode(scan.start), end=encode(scan.end), limit=scan.limit, reverse=scan.reverse)
 
 
-async def ask(
-    session: Session, method: str, message: Message, home: bytes, timeout: float | None = None
-) -> bytes:
+async def ask(session: Session, method: str, message: Message, home: bytes) -> bytes:
     request = Request(SERVICE + method, message.SerializeToString(), may_be_large=method == "Read")
-    return await session._run(session._cluster.call(request, home, None, False), session._deadline(timeout))
+    return await session._run(session._cluster.call(request, home, None, False), session._deadline(None))
+
+
+def close(session: Session, message: pb.CloseSnapshotRequest, home: bytes, is_own: bool = False) -> None:
+    """It blocks."""
+    request = Request(SERVICE + "Close", message.SerializeToString(), is_own=is_own)
+    with contextlib.suppress(Error):
+        call = session._cluster.call(request, home, None, False)
+        call.run(session._deadline(min(CLOSE_TIMEOUT, session._timeout)))

@@ -1,9 +1,10 @@
 //! `tessera scan --snapshot`, which prints each page as it comes. After a failure its JSON is left unfinished.
 
 use std::io::Write;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use tessera_api::limits::SCAN_ENTRIES_MAX;
 use tessera_client::{Client, Entry, Scan, Snapshot, SnapshotOptions};
@@ -13,6 +14,7 @@ use super::{entry_json, failure_of, push_entry};
 use crate::backup::to_stdout;
 use crate::common::Common;
 use crate::output::note;
+use crate::signals;
 
 /// Its output may go to a slow reader.
 const LIFETIME: Duration = Duration::from_hours(1);
@@ -25,10 +27,20 @@ pub async fn scan(
     common: &Common,
 ) -> Result<()> {
     let options = SnapshotOptions { prefixes: Vec::from_iter(prefix), lifetime: LIFETIME };
-    let snapshot = client.snapshot_with(options).await.map_err(|error| failure_of(client, error))?;
+    // These would end the command before it has closed the snapshot.
+    signals::ignore_strays()?;
+    let stop_requested = signals::stop_requested()?;
+    let mut interrupted = pin!(async {
+        stop_requested.await;
+        anyhow!("interrupted, so the list is incomplete")
+    });
+    let snapshot = tokio::select! {
+        opened = client.snapshot_with(options) => opened.map_err(|error| failure_of(client, error))?,
+        error = &mut interrupted => return Err(error),
+    };
     let printed = tokio::select! {
         printed = print(client, &snapshot, (scan, suffix), limit, common.json) => printed,
-        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted, so the list is incomplete")),
+        error = interrupted => Err(error),
     };
     snapshot.close().await;
     printed

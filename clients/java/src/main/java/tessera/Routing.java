@@ -35,6 +35,10 @@ final class Routing {
   private static final int PAIRED_RANGES_MAX = 32;
 
   final long epoch;
+
+  /** One that the certificate covers. */
+  final ByteString ownPrefix;
+
   final List<Link> nodes = new ArrayList<>();
   final List<Link> seeds = new ArrayList<>();
   final List<Link> someNodes;
@@ -46,6 +50,7 @@ final class Routing {
   /** Takes a usable map, or an empty one if there is none yet. */
   Routing(RoutingResponse told, List<String> addresses, Function<LinkName, Link> linkTo) {
     epoch = told.getEpoch();
+    ownPrefix = told.getOwnPrefix();
     Multiset<String> sharers = HashMultiset.create();
     for (NodeRoute node : told.getNodesList()) {
       int number = sharers.add(node.getClientAddress(), 1) % LINKS_PER_BALANCER;

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
@@ -30,6 +31,8 @@ public final class Snapshot implements AutoCloseable {
 
   private static final Duration LONGEST = Duration.ofMillis(Integer.MAX_VALUE);
 
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final Cluster cluster;
   private final long timeout;
 
@@ -44,11 +47,20 @@ public final class Snapshot implements AutoCloseable {
     }
     this.cluster = cluster;
     this.timeout = timeout;
-    home = prefixes.isEmpty() ? ByteString.EMPTY : prefixes.get(0);
+    home = prefixes.isEmpty() ? cluster.routing().ownPrefix : prefixes.get(0);
     long milliseconds = (lifetime.compareTo(LONGEST) < 0 ? lifetime : LONGEST).toMillis();
     var question = OpenSnapshotRequest.newBuilder().addAllPrefixes(prefixes);
     question.setLifetimeMs((int) Math.max(1, milliseconds));
-    opened = ask(SnapshotsGrpc.getOpenMethod(), question.build(), timeout);
+    byte[] id = new byte[16];
+    RANDOM.nextBytes(id);
+    question.setOpeningId(ByteString.copyFrom(id));
+    try {
+      opened = start(SnapshotsGrpc.getOpenMethod(), question.build(), timeout).await();
+    } catch (TesseraException e) {
+      // A node may have opened it all the same.
+      startClosing(CloseSnapshotRequest.newBuilder().setOpening(question));
+      throw e;
+    }
   }
 
   /** It has exactly the transactions with earlier timestamps, as an export at this time has. */
@@ -84,20 +96,26 @@ public final class Snapshot implements AutoCloseable {
     return scan(scan, copyFromUtf8(suffix));
   }
 
-  /** Lets the nodes free it. If none can be told, it ends with its lifetime. */
+  /**
+   * Lets the nodes free it, even if the thread is interrupted. If none can be told, it ends with
+   * its lifetime.
+   */
   @Override
   public void close() {
-    var question = CloseSnapshotRequest.newBuilder().setSnapshot(opened.getSnapshot()).build();
-    try {
-      ask(SnapshotsGrpc.getCloseMethod(), question, Math.min(CLOSE_TIMEOUT, timeout));
-    } catch (TesseraException expected) {
-      // What has been read is right, and must not be lost to this.
+    var closing = startClosing(CloseSnapshotRequest.newBuilder().setSnapshot(opened.getSnapshot()));
+    if (!cluster.loop.inEventLoop()) {
+      // What has been read is right, and must not be lost to a failure of this.
+      closing.result.exceptionally(failure -> null).join();
     }
   }
 
-  private <Q, A> A ask(MethodDescriptor<Q, A> method, Q question, long patience) {
-    return Call.start(cluster, new Request<>(method, question, home, null, false), patience)
-        .await();
+  private Call<?> startClosing(CloseSnapshotRequest.Builder question) {
+    long patience = Math.min(CLOSE_TIMEOUT, timeout);
+    return start(SnapshotsGrpc.getCloseMethod(), question.build(), patience);
+  }
+
+  private <Q, A> Call<A> start(MethodDescriptor<Q, A> method, Q question, long patience) {
+    return Call.start(cluster, new Request<>(method, question, home, null, false), patience);
   }
 
   private final class Pages extends AbstractIterator<Iterator<tessera.v1.Entry>> {
@@ -116,7 +134,8 @@ public final class Snapshot implements AutoCloseable {
       }
       var question = ReadSnapshotRequest.newBuilder().setSnapshot(opened.getSnapshot());
       question.setScan(rest).setSuffix(suffix);
-      ReadSnapshotResponse page = ask(SnapshotsGrpc.getReadMethod(), question.build(), timeout);
+      ReadSnapshotResponse page =
+          start(SnapshotsGrpc.getReadMethod(), question.build(), timeout).await();
       rest = page.hasRest() ? page.getRest() : null;
       return page.getEntriesList().iterator();
     }

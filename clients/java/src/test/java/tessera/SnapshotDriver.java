@@ -27,7 +27,13 @@ final class SnapshotDriver {
       case "snapshot-get" ->
           OPEN.get(name).get(keys).map(it -> "value " + it.asText()).orElse("absent");
       case "snapshot-close" -> {
+        if (keys.equals("cancelled")) {
+          Thread.currentThread().interrupt();
+        }
         OPEN.get(name).close();
+        if (Thread.interrupted() != keys.equals("cancelled")) {
+          throw new AssertionError("the closing has changed the thread's interrupt");
+        }
         yield "closed";
       }
       default -> {

@@ -24,6 +24,8 @@ pub enum NoteKind {
     Fence,
     /// The evidence or the draft of a recovery, which may hold rows. Its number is the time of that recovery's plan.
     Recovery,
+    /// When rows went. Its number is the time up to which that is settled. Since cluster version 11.
+    Calendar,
 }
 
 /// Names a note.
@@ -44,6 +46,7 @@ impl NoteKind {
             Self::Closed => "notes/closed",
             Self::Fence => "notes/fence",
             Self::Recovery => "notes/recovery",
+            Self::Calendar => "notes/calendar",
             // Nodes may not delete below `notes/`. The dot keeps it apart from the periods.
             Self::Owed => "slices/.owed",
         }

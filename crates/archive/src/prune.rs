@@ -125,6 +125,10 @@ impl Archive {
             self.delete(unneeded.map(|slices| &*slices[0].object), &mut pruned)?;
         }
         noted.or_else(|_| note())?;
+        let calendars = self.notes(NoteKind::Calendar)?;
+        // The last speaks for all later times too.
+        let old = calendars.partition_point(|note| note.number < before.0).saturating_sub(1);
+        self.delete_notes(&calendars[..old])?;
         self.prune_recoveries(before)?;
         Ok(pruned)
     }

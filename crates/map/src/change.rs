@@ -143,6 +143,12 @@ pub enum Change {
     Quota(String, Quota),
     /// An operator takes the recovery of lost ranges to its next stage. Since version 10.
     Recover(Box<Stage>),
+    /// `Expire`, with the timestamp from which it raises ages. Since version 11.
+    ExpireWithNotice {
+        from: Timestamp,
+        to: Timestamp,
+        counts_from: Timestamp,
+    },
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -332,16 +338,26 @@ impl Draft {
             }
             Change::Relabel(node, ref labels) => self.relabel(node, labels),
             Change::Separated(since) => self.separated(since),
-            Change::Expire { from, to } => self.expire(from, to),
+            Change::Expire { from, to } => self.expire(from, to, None),
+            Change::ExpireWithNotice { from, to, counts_from } => self.expire(from, to, Some(counts_from)),
             Change::Recover(ref stage) => self.recover(stage),
             Change::Finalize { version, last_node } => self.finalize(version, last_node),
         }
     }
 
-    fn expire(&mut self, from: Timestamp, to: Timestamp) -> Result<(), Refusal> {
-        if from != self.map.horizon() || to <= from {
+    fn expire(
+        &mut self,
+        from: Timestamp,
+        to: Timestamp,
+        counts_from: Option<Timestamp>,
+    ) -> Result<(), Refusal> {
+        if from != self.map.horizon()
+            || to <= from
+            || counts_from.is_some() && !self.map.version().has_calendar()
+        {
             return Err(Refusal::Outdated);
         }
+        counts_from.into_iter().for_each(|time| self.map.give_notice_of_step(time));
         self.map.header.horizon = to;
         self.forget_old_recoveries();
         Ok(())

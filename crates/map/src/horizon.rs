@@ -1,21 +1,18 @@
 //! The horizon: request ids from before it have expired (R8).
 //!
 //! It never moves back, since outcomes behind it may have been dropped. So it follows the clocks only
-//! as fast as time can be seen to pass, and a jump of the clocks leaves it where it was. It also limits the ages of transactions (L2).
+//! as fast as time can be seen to pass, and a jump of the clocks leaves it where it was. It also limits the [ages](crate::ages) of transactions.
 
 use std::time::Duration;
 
-use tessera_model::{Age, Ageing, Expiry, Lifetime, Timestamp, Uuid};
+use tessera_model::{Timestamp, Uuid};
 
-use super::Map;
+use super::{Change, Map};
 
 /// The horizon moves in steps of this part of the retention, and aims to stay one step behind.
 const STEPS: u32 = 256;
 /// A horizon that lags gains this part of the time that passes.
 const GAIN_PARTS: u32 = 8;
-/// Rows outlast their lifetimes by so many steps and this much. The vouched time is up to two steps old, and a clock is
-/// believed within two seconds.
-const GRACE: (u32, Duration) = (4, Duration::from_secs(5));
 
 impl Map {
     /// Gives a map that was just founded its first horizon, by the founders' clocks in the order of their ids.
@@ -53,30 +50,14 @@ impl Map {
         Some(self.horizon_due_at(wall).min(reach)).filter(|&next| stood >= step && next > self.horizon())
     }
 
-    /// For the attempts that are stamped from this map. Its limit is ahead of the timestamps unless the horizon lags.
-    #[inline]
-    pub fn ageing(&self) -> Ageing {
-        if !self.version().has_lifetimes() {
-            return Ageing::default();
+    /// The change that moves the horizon there. Where the version allows, it raises ages only from that timestamp on.
+    pub fn step_to(&self, to: Timestamp, counts_from: Timestamp) -> Change {
+        let from = self.horizon();
+        if self.version().has_calendar() {
+            Change::ExpireWithNotice { from, to, counts_from }
+        } else {
+            Change::Expire { from, to }
         }
-        Ageing {
-            tick_ms: (self.step().as_millis() as u64).max(1),
-            limit: Some(Age(self.vouched_time() + self.grace())),
-        }
-    }
-
-    /// Of a row that is put at this timestamp. It is the same under every map that has lifetimes.
-    pub fn expiry(&self, at: Timestamp, lifetime: Lifetime) -> Expiry {
-        match lifetime {
-            Lifetime::For(ms) => self.ageing().expiry_from(at + Duration::from_millis(ms) + self.grace()),
-            Lifetime::Until(unix_ms) => {
-                self.ageing().expiry_from(Timestamp(0) + Duration::from_millis(unix_ms))
-            }
-        }
-    }
-
-    fn grace(&self) -> Duration {
-        self.step() * GRACE.0 + GRACE.1
     }
 
     /// The step that it stays behind is what a short jump of all clocks uses up.
@@ -84,7 +65,7 @@ impl Map {
         wall - self.settings().retention - self.step()
     }
 
-    fn step(&self) -> Duration {
+    pub(crate) fn step(&self) -> Duration {
         self.settings().retention / STEPS
     }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
+use crate::ages::Stalls;
 use crate::quotas::Quotas;
 use crate::{
     ArchiveSetting, AutoLimits, Change, HotKey, Loss, Map, Recovery, Refusal, Restored, Revoked, Settings,
@@ -133,12 +134,13 @@ impl V10 {
 pub(crate) struct V11 {
     /// The first epoch of this version.
     pub since: Epoch,
+    pub stalls: Stalls,
 }
 
 impl V11 {
     /// As a new cluster has it, and one that has just been upgraded.
     pub fn since(since: Epoch) -> Self {
-        Self { since }
+        Self { since, stalls: Stalls::default() }
     }
 }
 

@@ -41,7 +41,7 @@ impl Handle {
     pub async fn narrow(&self, request: &Body) -> Option<Body> {
         let narrowing = Narrowing::of(request)?;
         let now = Timestamp(SystemTime::UNIX_EPOCH.elapsed().ok()?.as_nanos() as u64);
-        let read = narrowing.look(self.map().borrow().as_ref()?.ageing().at(now));
+        let read = narrowing.look(self.map().borrow().as_ref()?.age_at(now));
         let look = self.command(|next| Command::Look(Box::new(Look { read, next })));
         Some(narrowing.up_to(&timeout(PATIENCE, look).await.ok()?.ok()?))
     }

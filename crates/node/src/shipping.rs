@@ -9,6 +9,7 @@
 mod access;
 mod audit;
 mod bases;
+mod calendars;
 mod doubted;
 mod known;
 mod owed;
@@ -34,6 +35,7 @@ use tessera_store::Changelog;
 use tokio::sync::{Semaphore, oneshot};
 
 pub use self::access::{ArchiveAccess, ShippingError};
+pub use self::calendars::archived_age;
 use self::known::Known;
 pub use self::known::{Base, SpanStatus};
 pub use self::owed::FoundWrites;

@@ -11,6 +11,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use tessera_archive::{Archive, despite_deletions};
 use tessera_model::{Age, Cell, Key, Row, Span, Timestamp, Version};
+use tessera_node::archived_age;
 use uuid::Uuid;
 
 use self::draft::Draft;
@@ -104,8 +105,8 @@ fn write(
     // An import lets the older ids expire, so any time would be safe. This one leaves only those of clients whose clocks
     // were ahead, and lets no new id expire if the cluster's were.
     let outcomes_since = cut.horizon().max(at.min(time::now()));
-    // A cut at which the cluster's clocks were ahead loses no row by that.
-    let age = Age(outcomes_since);
+    // Without a calendar, this machine's clock must keep a cut at which the cluster's were ahead from losing rows.
+    let age = despite_deletions(|| archived_age(archive, at))?.unwrap_or(Age(at.min(time::now())));
     let (mut sums, mut line) = (Sums::default(), String::new());
     for row in cut {
         match row? {

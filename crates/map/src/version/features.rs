@@ -85,4 +85,8 @@ features! {
 
     /// The rows of a scan's page are sent as one string of bytes.
     has_packed_pages since V11;
+    /// A step of the horizon names the timestamp from which it raises ages, and the archive is told.
+    has_calendar since V11;
+    /// A put whose given expiry has passed deletes its key, even if the next tick has yet to come.
+    has_unrounded_lapses since V11;
 }

@@ -10,6 +10,7 @@ use tessera_model::{Span, Timestamp};
 use tessera_protocol::backup::{Ending, Order, Region};
 use tessera_store::{Changelog, Parked, Shipment};
 
+use super::calendars::CalendarNote;
 use super::known::between;
 use super::settings::SettingsNote;
 use super::yielding::{Backlog, CatchUp, Rest, Stopwatch};
@@ -27,6 +28,7 @@ struct Shipper<'a> {
     link: &'a Link,
     receipts: SyncSender<Receipt>,
     settings: SettingsNote,
+    calendar: CalendarNote,
     /// Those of the last object.
     spans: Vec<Span>,
     next_look_at: Instant,
@@ -37,6 +39,7 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
         link,
         receipts,
         settings: SettingsNote::default(),
+        calendar: CalendarNote::default(),
         spans: vec![],
         next_look_at: Instant::now(),
     };
@@ -113,6 +116,7 @@ impl<'a> Shipper<'a> {
             self.settings.doubt();
         }
         self.settings.check(archive, &link.map())?;
+        self.calendar.keep_up(archive, &link.map())?;
 
         let mut object = object_of(link, archive, &shipment)?;
         link.with_log(|log| log.recycle(shipment.slices));

@@ -207,7 +207,7 @@ impl Comparer {
             reverse: manner.is_from_the_end,
             rows_max: PAGE_ROWS << manner.doublings,
             unstored: vec![],
-            age: context.map.ageing().at(context.clock.time()),
+            age: context.map.age_at(context.clock.time()),
         };
         let budget = ScanBudget { rows: scan.rows_max, bytes: PAGE_BYTES << manner.doublings };
         context.output.store.push(StoreWork::Scan(read, vec![scan], budget));
@@ -257,7 +257,7 @@ impl Comparer {
             route: Route::new([generation.id].into_iter(), context.limits.direct_ranges),
             local: false,
             read_only: !manner.insists,
-            ageing: context.map.ageing(),
+            ageing: context.map.ageing_at(attempt.time),
             body,
         };
         let (share, now) = ([(Electorate::of(&range, generation), share)], context.now());

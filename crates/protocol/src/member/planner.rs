@@ -213,7 +213,7 @@ impl Member {
         let (_, since) = *self.planner.horizon.get_or_insert((from, context.clock.uptime()));
         let (wall, stood) = (context.clock.confirmed()?, context.clock.uptime().saturating_sub(since));
         let to = context.map.next_horizon(wall, stood, context.timing.gossip / 2)?;
-        Some(Change::Expire { from, to })
+        Some(context.map.step_to(to, context.clock.common_time()? + context.timing.step_notice()))
     }
 
     /// Every try costs a copy, so the rounds of a range's learners lie further and further apart.

@@ -115,7 +115,7 @@ impl Acceptor {
         if self.highest_witnessed <= time.min(limit.0) || !map.version().has_lifetimes() {
             return Some(time);
         }
-        let age = map.ageing().at(self.highest_witnessed);
+        let age = map.age_at(self.highest_witnessed);
         (age <= limit).then_some(time.max(age.0))
     }
 

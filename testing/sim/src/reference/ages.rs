@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tessera_map::ClusterVersion;
 use tessera_model::{Age, Ageing, Expiry, Key, Lifetime, Operation, Timestamp, Transaction};
 
 use super::State;
@@ -14,18 +15,27 @@ const MS: u64 = 1_000_000;
 pub struct Calendar {
     pub age: Age,
     pub retention: Duration,
+    /// A put that gives an expiry up to this deletes its key.
+    pub passed: Timestamp,
 }
 
 impl Calendar {
-    pub fn at(at: Timestamp, Ageing { tick_ms, limit }: Ageing, retention: Duration) -> Self {
+    pub fn at(
+        at: Timestamp,
+        Ageing { tick_ms, limit }: Ageing,
+        retention: Duration,
+        version: Option<ClusterVersion>,
+    ) -> Self {
         let (time, tick) = (limit.map_or(at, |limit| at.min(limit.0)).0, (tick_ms * MS).max(1));
-        Self { age: Age(Timestamp(time / tick * tick)), retention }
+        let passed = Timestamp(if version >= Some(ClusterVersion::V11) { time } else { 0 });
+        Self { age: Age(Timestamp(time / tick * tick)), retention, passed }
     }
 
     pub fn expiry(self, at: Timestamp, lifetime: Lifetime) -> Expiry {
         let step = self.retention / 256;
         let due = match lifetime {
             Lifetime::For(ms) => (at + Duration::from_millis(ms + 5000) + 4 * step).0.div_ceil(MS),
+            Lifetime::Until(unix_ms) if unix_ms * MS <= self.passed.0 => return Expiry::from_unix_ms(1),
             Lifetime::Until(unix_ms) => unix_ms,
         };
         Expiry::from_unix_ms(due.next_multiple_of((step.as_millis() as u64).max(1)))

@@ -137,7 +137,7 @@ fn nor_does_one_with_an_old_map() {
     let mut cluster = ageing(&[&[1, 2, 3]]);
     let expiry = put(&mut cluster, "k0", Lifetime::For(10_000));
     (1..=OPERATOR).for_each(|machine| cluster.set_clock(machine, YEAR_MS));
-    let limit = |cluster: &Script| cluster.map().ageing().at(Timestamp::MAX).0;
+    let limit = |cluster: &Script| cluster.map().age_at(Timestamp::MAX).0;
     cluster.run_until(|cluster| limit(cluster) + ms(700) > expiry);
     assert!(is_found(&mut cluster, 5, "k0"));
     let unaware = cluster.hold(|parcel| parcel.to.0 == 5);

@@ -154,7 +154,7 @@ impl Openings {
             || context.now() - opening.since >= context.timing.pin_patience()
         {
             (opening.time, opening.is_chosen) = (opening.time.max(context.clock.time()), true);
-            opening.age = context.map.ageing().at(opening.time);
+            opening.age = context.map.age_at(opening.time);
             opening.awaited = &opening.nodes - &opening.short_of_room;
             opening.done.clear();
             opening.undone.clone_from(&opening.spans);

@@ -71,6 +71,11 @@ impl Timing {
         lags * 4 + (round_trip * 4).max(self.last_vote * 2).min(self.quiet)
     }
 
+    /// How long a step of the horizon is known before it raises ages. That is more than a clock that is believed can be ahead.
+    pub(crate) fn step_notice(&self) -> Duration {
+        self.gossip * 3
+    }
+
     /// When a coordinator first looks at an attempt that has no answer, and goes on with the votes that it has.
     pub(crate) fn vote_patience(&self) -> Duration {
         (self.quiet * 2).max(self.round * 5)

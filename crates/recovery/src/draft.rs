@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessera_map::Map;
-use tessera_model::{AttemptId, Cell, Key, RequestId, Row, Span, Timestamp, Value, Verdict, Version};
+use tessera_model::{AttemptId, Cell, Expiry, Key, RequestId, Row, Span, Timestamp, Value, Verdict, Version};
 use tessera_protocol::backup::{Region, Regions};
 use tessera_protocol::disk::{keys_written, verdict_of};
 use tessera_protocol::loss::{LogPage, rerun, sum};
@@ -39,7 +39,7 @@ pub trait Archived {
 pub struct Transaction {
     pub version: Version,
     pub outcome: Option<(RequestId, Value)>,
-    pub writes: Vec<(Key, Option<Value>)>,
+    pub writes: Vec<(Key, Option<Value>, Expiry)>,
 }
 
 /// What the survivors have applied of the lost keys. Each has every earlier write to a key that it has written, but for tallies.
@@ -148,7 +148,7 @@ pub fn draft<A: Archived>(
     }
     draft.dropped.extend(dropped.into_values().filter(|it| it.id.as_ref().is_none_or(|id| ids.remove(id))));
     draft.dropped.retain(|dropped| !draft.torn.iter().any(|torn| may_be_resend(dropped, torn, lost)));
-    find_former_values(archive, times.start, &mut draft).map(|()| draft)
+    find_former_values(map, archive, times.start, &mut draft).map(|()| draft)
 }
 
 /// A transaction that has lost its id is known only by its writes. To call its resend dropped would invite a second payment.
@@ -310,9 +310,9 @@ impl<'a> Drafter<'a> {
             }
         };
         if is_torn {
-            writes.sort();
+            writes.sort_by(|a, b| a.0.cmp(&b.0));
             let standing =
-                writes.into_iter().map(|(key, after)| Standing { key, before: None, after }).collect();
+                writes.into_iter().map(|(key, after, _)| Standing { key, before: None, after }).collect();
             let id = outcome.map(|(id, _)| id);
             self.draft.torn.push(Torn { version, id, keys_written: counted, standing });
         }
@@ -323,32 +323,44 @@ impl Transaction {
     fn add(&mut self, cell: &Cell, row: &Option<Row>) {
         let value = row.as_ref().map(|row| row.value.clone());
         match cell {
-            Cell::Value(key) => self.writes.push((key.clone(), value)),
+            Cell::Value(key) => {
+                self.writes.push((key.clone(), value, row.as_ref().map_or(Expiry::NEVER, |row| row.expiry)))
+            }
             Cell::Outcome(id) => self.outcome = value.map(|value| (id.clone(), value)),
         }
     }
 }
 
 /// A slice has no deltas, and an operator needs to know by how much each torn transaction has changed a balance.
-fn find_former_values<A: Archived>(archive: &A, from: Timestamp, draft: &mut Draft) -> Result<(), A::Error> {
+fn find_former_values<A: Archived>(
+    map: &Map,
+    archive: &A,
+    from: Timestamp,
+    draft: &mut Draft,
+) -> Result<(), A::Error> {
     let keys = BTreeSet::from_iter(draft.torn.iter().flat_map(|it| &it.standing).map(|it| it.key.clone()));
     let Some(last) = draft.torn.last().filter(|_| !keys.is_empty()) else { return Ok(()) };
     let first =
-        archive.rows(&keys, from)?.into_iter().map(|(key, row)| ((key, Version::default()), Some(row.value)));
+        archive.rows(&keys, from)?.into_iter().map(|(key, row)| ((key, Version::default()), Some(row)));
     let mut values = BTreeMap::from_iter(first);
     archive.each_transaction(from..last.version.at.next(), |Transaction { version, writes, .. }| {
-        let ours = writes.into_iter().filter(|(key, _)| keys.contains(key));
-        values.extend(ours.map(|(key, value)| ((key, version), value)));
+        let ours = writes.into_iter().filter(|(key, ..)| keys.contains(key));
+        values.extend(
+            ours.map(|(key, value, expiry)| {
+                ((key, version), value.map(|value| Row { value, version, expiry }))
+            }),
+        );
     })?;
     for (version, cell, row) in &draft.writes {
         if matches!(cell, Cell::Value(key) if keys.contains(key)) {
-            values.insert((cell.key().clone(), *version), row.as_ref().map(|row| row.value.clone()));
+            values.insert((cell.key().clone(), *version), row.clone());
         }
     }
     for Torn { version, standing, .. } in &mut draft.torn {
         for Standing { key, before, .. } in standing {
             let mut earlier = values.range((key.clone(), Version::default())..(key.clone(), *version));
-            *before = earlier.next_back().and_then(|(_, value)| value.clone());
+            let found = earlier.next_back().and_then(|(_, row)| row.as_ref()?.at(map.age_at(version.at)));
+            *before = found.map(|row| row.value.clone());
         }
     }
     Ok(())

@@ -15,7 +15,7 @@ pub struct Rerun {
     pub failed_guard: Option<u16>,
 }
 
-/// Runs one rider on the rows given, as if its guards held and its verdict were this. `None` if an operation fails.
+/// Runs one rider on those of the rows given that had not gone, as if its guards held and its verdict were this. `None` if an operation fails.
 pub fn rerun(
     map: &Map,
     (share, rider): (&Share, usize),
@@ -27,6 +27,7 @@ pub fn rerun(
         Route::of_spoke(generation, generation, share.route.first_rider() + rider),
         share.body.riders().nth(rider)?,
     );
+    let row = |key: &Key| row(key).filter(|row| row.at(share.ageing.at(at)).is_some());
     let evaluate = |with_guards: bool| {
         let steps = rider.steps().filter(|step| with_guards || step.action.writes()).filter_map(|step| {
             Some(KeyedStep { index: step.index, key: keys[usize::from(step.cell?)], action: step.action })

@@ -147,7 +147,6 @@ impl Archived for Reader<'_> {
         mut take: impl FnMut(Transaction),
     ) -> tessera_archive::Result<()> {
         self.0.each_transaction(times, |tessera_archive::Transaction { cursor, outcome, writes, .. }| {
-            let writes = writes.into_iter().map(|(key, value, _)| (key, value)).collect();
             take(Transaction { version: cursor.version, outcome, writes })
         })
     }

@@ -63,7 +63,10 @@ impl World {
         {
             let version = if let Cell::Value(_) = cell { *version } else { Version::default() };
             match value.clone() {
-                Some(value) => rows.insert(cell.clone(), Row::new(value, version)),
+                Some(value) => rows.insert(
+                    cell.clone(),
+                    Row { value, version, expiry: self.monitor.expiry(cell, &version) },
+                ),
                 None => rows.remove(cell),
             };
         }

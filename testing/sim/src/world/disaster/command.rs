@@ -315,9 +315,13 @@ impl Archived for World {
             Vec::from_iter(self.archived_writes().filter(|((version, _), _)| times.contains(&version.at)));
         for all in writes.chunk_by(|a, b| a.0.0 == b.0.0) {
             let mut transaction = Transaction { version: all[0].0.0, ..Transaction::default() };
-            for &((_, cell), value) in all {
+            for &((version, cell), value) in all {
                 match cell {
-                    Cell::Value(key) => transaction.writes.push((key.clone(), value.clone())),
+                    Cell::Value(key) => transaction.writes.push((
+                        key.clone(),
+                        value.clone(),
+                        self.monitor.expiry(cell, version),
+                    )),
                     Cell::Outcome(id) => transaction.outcome = Some(id.clone()).zip(value.clone()),
                 }
             }

@@ -11,7 +11,11 @@ const RETENTION: Duration = ms(2560);
 const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
 fn ageing(ranges: &[&[u32]]) -> Script {
-    let mut plan = Plan { tallies: true, zones: 3, ..plan(ranges) };
+    ageing_under(Versions::Newest, ranges)
+}
+
+fn ageing_under(versions: Versions, ranges: &[&[u32]]) -> Script {
+    let mut plan = Plan { versions, tallies: true, zones: 3, ..plan(ranges) };
     plan.faults.push((Fault::ShortRetention, 0));
     plan.settings.retention = RETENTION;
     plan.limits.checkpoint_bytes = 2 << 10;
@@ -131,10 +135,10 @@ fn a_coordinator_with_a_slow_clock_does_not_bring_a_row_back() {
     cluster.finish();
 }
 
-/// The clocks are ahead, so the horizon alone decides.
+/// The clocks are ahead, so the horizon alone decides. Under version 10, each of its steps counts at once.
 #[test]
 fn nor_does_one_with_an_old_map() {
-    let mut cluster = ageing(&[&[1, 2, 3]]);
+    let mut cluster = ageing_under(Versions::Previous, &[&[1, 2, 3]]);
     let expiry = put(&mut cluster, "k0", Lifetime::For(10_000));
     (1..=OPERATOR).for_each(|machine| cluster.set_clock(machine, YEAR_MS));
     let limit = |cluster: &Script| cluster.map().age_at(Timestamp::MAX).0;

@@ -14,7 +14,7 @@ impl CalendarNote {
     /// Call it before slices are stored, so that no cut is whole before its age is known.
     pub fn keep_up(&mut self, archive: &Archive, map: &Map) -> Result<()> {
         if let Some(calendar) = map.calendar().filter(|it| Some(it) != self.stored.as_ref()) {
-            let content = serde_json::to_vec(&calendar).expect("it has only numbers");
+            let content = postcard::to_stdvec(&calendar).expect("it has only numbers");
             archive.put_note(NoteKind::Calendar, calendar.settled_until().0, &content)?;
             self.stored = Some(calendar);
         }
@@ -27,6 +27,6 @@ pub fn archived_age(archive: &Archive, at: Timestamp) -> Result<Option<Age>> {
     let notes = archive.notes(NoteKind::Calendar)?;
     // The later a calendar is, the more it has forgotten.
     let Some(&note) = notes.iter().find(|note| at.0 < note.number).or(notes.last()) else { return Ok(None) };
-    let calendar: Calendar = archive.decoded_note(note, |content| serde_json::from_slice(content).ok())?;
+    let calendar: Calendar = archive.decoded_note(note, |content| postcard::from_bytes(content).ok())?;
     Ok(Some(calendar.age_at(at)))
 }

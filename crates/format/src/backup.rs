@@ -2,6 +2,7 @@
 
 mod first_copies;
 mod regions;
+mod testimony;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tessera_model::{Cell, Epoch, Key, RangeId, Row, Span, Timestamp};
 pub use self::first_copies::FirstCopy;
 pub use self::first_copies::lacks_first_rows;
 pub use self::regions::{Region, Regions};
+pub use self::testimony::{Digest, Evidence, Hearing, Question, Testimony};
 use crate::writes::Writes;
 
 /// What a replica tells its change log, after all the writes that it speaks for (C1).
@@ -49,6 +51,18 @@ pub struct Order {
     pub left_to_others: Regions,
     /// About how much of the log to read.
     pub bytes: u64,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, Default)]
+pub enum Stage {
+    /// Cut the slices and ship them, since the cluster's version has no way to compare them.
+    #[default]
+    Both,
+    /// Cut them, and hold them back.
+    Cut,
+    /// Ship as much of those as is borne out, and drop the rest.
+    Ship(Evidence),
 }
 
 #[derive(Debug)]
@@ -65,6 +79,8 @@ pub enum Ending {
     Done,
     /// The log has more to ship.
     More,
+    /// The regions are not in the archive. Their slices are held back for the next order.
+    Held,
     Failed,
 }
 

@@ -13,7 +13,7 @@ use tessera_model::{
     Age, Cell, CopyHash, CopyId, Epoch, Key, Opaque, PageRow, Position, Row, Span, Timestamp,
 };
 
-use crate::backup::{Intact, Mark, Shipped};
+use crate::backup::{Intact, Mark, Shipped, Testimony};
 pub use crate::copy_note::CopyNote;
 pub use crate::deletions::Deletions;
 pub use crate::disorder::Disorder;
@@ -349,6 +349,8 @@ pub enum Completion {
     Refused(CopyId),
     /// Ends an [`Order`](crate::backup::Order).
     Shipped(Shipped),
+    /// Ends a [`Hearing`](crate::backup::Hearing) for this asker.
+    Testified(tessera_model::NodeId, Testimony),
     Pinned(PinId),
     /// With no page if the pin has been let go. It has looked at so many bytes.
     PinRead {

@@ -17,7 +17,7 @@ pub use self::packed::{Messages, Packed, Sealed};
 pub use self::possible::Possible;
 pub use crate::attempt::{Ballot, Bar, Decision, Part, Share, ShareId, Vote};
 use crate::attempt::{Effect, Ruling};
-use crate::backup::Region;
+use crate::backup::{Question, Region, Testimony};
 use crate::check::{Check, Checklist, Digest, NarrowChecklist};
 use crate::delegates::{Pair, Partners};
 use crate::deletions::Deletions;
@@ -96,6 +96,9 @@ pub enum Message {
     Forward(Box<Forward>),
     Forwarded(CallName, Box<Forwarded>),
     Snapshot(SnapshotId, Box<AboutSnapshot>),
+    /// From a node that is about to ship slices of the recipient's ranges.
+    AskDigests(Box<Question>),
+    Digests(Box<Testimony>),
 }
 
 /// Asks a holder for the time of a cut (C3).

@@ -49,6 +49,11 @@ impl Regions {
         rest
     }
 
+    #[must_use]
+    pub fn intersect(&self, other: &Self) -> Self {
+        self.without(&self.without(other))
+    }
+
     pub fn within(&self, span: &Span) -> impl Iterator<Item = Region> + use<> {
         let pieces = self.pieces(span).into_iter();
         pieces.flat_map(|(span, all)| all.into_iter().map(move |times| Region { span: span.clone(), times }))
@@ -74,10 +79,22 @@ impl Regions {
     }
 }
 
+impl From<Region> for Regions {
+    fn from(region: Region) -> Self {
+        Self::from_iter([region])
+    }
+}
+
+impl Extend<Region> for Regions {
+    fn extend<I: IntoIterator<Item = Region>>(&mut self, regions: I) {
+        regions.into_iter().for_each(|region| self.add(&region));
+    }
+}
+
 impl FromIterator<Region> for Regions {
     fn from_iter<I: IntoIterator<Item = Region>>(regions: I) -> Self {
         let mut all = Self::default();
-        regions.into_iter().for_each(|region| all.add(&region));
+        all.extend(regions);
         all
     }
 }

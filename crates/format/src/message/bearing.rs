@@ -32,6 +32,8 @@ impl Message {
             | Self::Compared(..)
             | Self::Lag(..)
             | Self::Archived(..)
+            | Self::AskDigests(..)
+            | Self::Digests(..)
             | Self::Snapshot(..)
             | Self::AskNow(..)
             | Self::Now(..) => false,
@@ -69,6 +71,8 @@ impl Message {
             | Self::Compared(..)
             | Self::Lag(..)
             | Self::Archived(..)
+            | Self::AskDigests(..)
+            | Self::Digests(..)
             | Self::Snapshot(..)
             | Self::AskNow(..)
             | Self::Now(..) => false,

@@ -10,6 +10,7 @@ use super::{
     ToShare, Vote,
 };
 use crate::attempt::Effect;
+use crate::backup::Region;
 use crate::disk::Writes;
 use crate::envelope::Packet;
 use crate::outcome::is_outcome_row;
@@ -41,8 +42,10 @@ impl Possible for Message {
             Self::Proposer(id, reply) => id.is_possible() && reply.is_possible(),
             Self::Range(_, ToRange::Notice(notice)) => notice.is_possible(),
             Self::Range(_, message) => message.is_possible(),
-            Self::Archived(_, regions) => {
-                regions.iter().all(|it| !it.span.is_empty() && it.span.end <= Span::data().end)
+            Self::Archived(_, regions) => regions.iter().all(Region::is_possible),
+            Self::AskDigests(question) => question.regions.iter().all(Region::is_possible),
+            Self::Digests(testimony) => {
+                testimony.digests.iter().map(|it| &it.0).chain(&testimony.lacked).all(Region::is_possible)
             }
             Self::AskNow(request) => request.fence.is_possible(),
             Self::Snapshot(_, message) => message.is_possible(),
@@ -72,6 +75,12 @@ impl Possible for Message {
             | Self::Compared(..)
             | Self::Lag(..) => true,
         }
+    }
+}
+
+impl Possible for Region {
+    fn is_possible(&self) -> bool {
+        !self.span.is_empty() && self.span.end <= Span::data().end
     }
 }
 

@@ -89,4 +89,6 @@ features! {
     has_calendar since V11;
     /// A put whose given expiry has passed deletes its key, even if the next tick has yet to come.
     has_unrounded_lapses since V11;
+    /// A slice is shipped once another replica's log has borne it out.
+    has_confirmed_slices since V11;
 }

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use tessera_model::{Cell, CellView, Expiry, Uuid, Value, Version};
+use tessera_protocol::backup::Region;
 
 #[derive(Debug, Default)]
 pub struct Lines {
@@ -49,6 +50,16 @@ impl Lines {
         self.iter()
             .map(|(version, cell, value, _)| (version, cell.to_cell(), value.map(Value::new)))
             .collect()
+    }
+
+    pub(crate) fn within(&self, region: &Region) -> Self {
+        let mut part = Self::default();
+        for (version, cell, value, expiry) in self.iter() {
+            if region.times.contains(&version.at) && region.span.contains(cell.key()) {
+                part.push(version, cell, value, expiry);
+            }
+        }
+        part
     }
 
     /// Returns the line's number.

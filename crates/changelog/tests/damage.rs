@@ -51,8 +51,14 @@ fn append_and_write(log: &Changelog<impl Files>, batches: Range<u64>) {
 /// Returns the times that it has shipped, each with just its write.
 fn ship(log: &Changelog<impl Files>) -> Vec<(u64, u64)> {
     let (archived, left_to_others) = (Regions::default(), Regions::default());
-    let mut order =
-        Order { archive: Epoch(1), tick: Duration::from_nanos(4), archived, left_to_others, bytes: 200 };
+    let mut order = Order {
+        archive: Epoch(1),
+        tick: Duration::from_nanos(4),
+        archived,
+        left_to_others,
+        bytes: 200,
+        stage: Default::default(),
+    };
     loop {
         let shipment = log.slices(&order, Duration::from_nanos(16), |_, _| Ok::<_, ()>(vec![])).unwrap();
         for slice in &shipment.slices {
@@ -97,7 +103,14 @@ fn many_periods_without_a_write_are_one_slice_unless_the_shipper_ends_it() {
     let (log, period) = (Changelog::open(MemoryFiles::default(), BUDGET).unwrap(), Duration::from_nanos(16));
     [1..10, 1_000_000..1_000_003].into_iter().for_each(|batches| append_and_write(&log, batches));
     let (archived, left_to_others) = (Regions::default(), Regions::default());
-    let mut order = Order { archive: Epoch(1), tick: period / 4, archived, left_to_others, bytes: 1 << 20 };
+    let mut order = Order {
+        archive: Epoch(1),
+        tick: period / 4,
+        archived,
+        left_to_others,
+        bytes: 1 << 20,
+        stage: Default::default(),
+    };
     let mut ship = |may_be_idle: bool| {
         let mut shipment = log.slices(&order, period, |_, _| Ok::<_, ()>(vec![])).unwrap();
         if !may_be_idle {

@@ -10,7 +10,9 @@ mod access;
 mod audit;
 mod bases;
 mod calendars;
+mod confirmation;
 mod doubted;
+mod hearings;
 mod known;
 mod owed;
 mod parking;
@@ -28,7 +30,7 @@ use parking_lot::{Mutex, RwLock};
 use tessera_archive::{Archive, Debts, Origin, Probe};
 use tessera_map::Map;
 use tessera_model::{Epoch, NodeId, Span, Ticket, Timestamp};
-use tessera_protocol::backup::{BaseChunk, BaseRead, Duty, Ending, Order, Region, Shipped};
+use tessera_protocol::backup::{BaseChunk, BaseRead, Duty, Ending, Hearing, Order, Region, Shipped};
 use tessera_protocol::disk::Completion;
 use tessera_protocol::{Node, Output};
 use tessera_store::Changelog;
@@ -125,7 +127,7 @@ type SharedLog = Arc<RwLock<Option<Arc<Changelog>>>>;
 pub struct Shipping<'a> {
     process: &'a Process,
     log: SharedLog,
-    threads: Option<(Arc<Link>, mpsc::Sender<Order>)>,
+    threads: Option<(Arc<Link>, mpsc::Sender<Order>, mpsc::Sender<Hearing>)>,
     last_ticket: Ticket,
     nows: HashMap<Ticket, oneshot::Sender<Result<Timestamp, Vec<Span>>>>,
     reads: HashMap<Ticket, oneshot::Sender<Option<BaseChunk>>>,
@@ -154,7 +156,7 @@ impl<'a> Shipping<'a> {
     /// Call it with each new map, before the output of the turn that brought it.
     pub fn follow(&mut self, map: &Map, me: NodeId) -> Result<(), Error> {
         let since = map.archive().map(|setting| setting.since);
-        if let Some((link, _)) = self.threads.as_ref().filter(|(link, _)| Some(link.since) == since) {
+        if let Some((link, ..)) = self.threads.as_ref().filter(|(link, ..)| Some(link.since) == since) {
             *link.map.lock() = map.clone();
             return Ok(());
         }
@@ -180,7 +182,9 @@ impl<'a> Shipping<'a> {
         let ((orders, ordered), (receipts, received)) =
             (mpsc::channel(), mpsc::sync_channel(slices::RECEIPTS_MAX));
         *archiver.link.lock() = Some(link.clone());
-        self.threads = Some((link.clone(), orders));
+        let (hearings, asked) = mpsc::channel();
+        self.threads = Some((link.clone(), orders, hearings));
+        link.spawn("ship-digests", move |link| hearings::answer(link, asked))?;
         link.spawn("ship-slices", move |link| slices::ship(link, ordered, receipts))?;
         link.spawn("ship-joined", move |link| slices::join(link, received))?;
         link.spawn("ship-parked", parking::keep_short)?;
@@ -192,13 +196,16 @@ impl<'a> Shipping<'a> {
 
     pub fn take_from(&mut self, output: &mut Output) {
         if let Some(order) = output.shipping.take() {
-            match self.threads.as_ref().filter(|(link, _)| link.since == order.archive) {
-                Some((link, orders)) => {
+            match self.threads.as_ref().filter(|(link, ..)| link.since == order.archive) {
+                Some((link, orders, _)) => {
                     link.line.lock().has_order = true;
                     orders.send(order).expect("the thread ends only with its channel");
                 }
                 None => self.process.inbox.complete([shipped(order.archive, vec![], Ending::Failed)]),
             }
+        }
+        if let Some((hearing, (.., hearings))) = output.hearing.take().zip(self.threads.as_ref()) {
+            hearings.send(hearing).expect("the thread ends only with its channel");
         }
         for (ticket, time) in output.nows.drain(..) {
             _ = self.nows.remove(&ticket).expect("a question gets one answer").send(time);
@@ -209,7 +216,7 @@ impl<'a> Shipping<'a> {
     }
 
     fn cut(&mut self) {
-        let Some((link, _)) = self.threads.take() else { return };
+        let Some((link, ..)) = self.threads.take() else { return };
         *self.process.archiver.link.lock() = None;
         link.end_order(vec![], Ending::Failed);
         link.line.lock().inbox = None;
@@ -245,7 +252,7 @@ struct Link {
     debts: Mutex<Debts>,
     has_doubted_gap: AtomicBool,
     /// For each [`Job`].
-    failures: [Mutex<Option<String>>; 4],
+    failures: [Mutex<Option<String>>; 5],
     line: Mutex<Line>,
 }
 
@@ -261,6 +268,7 @@ enum Job {
     Bases,
     Audit,
     Doubted,
+    Confirmation,
 }
 
 impl Link {

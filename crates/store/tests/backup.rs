@@ -44,7 +44,14 @@ fn the_change_log_makes_way_before_the_disk_is_short_and_outlasts_a_restart() {
     let store = open(folder.path());
     store.changelog().begin_replay(|last| Some(JournalHash(last.0)));
     let (archived, left_to_others, tick) = (Default::default(), Default::default(), Duration::from_secs(1));
-    let order = Order { archive: Epoch(1), tick, archived, left_to_others, bytes: u64::MAX };
+    let order = Order {
+        archive: Epoch(1),
+        tick,
+        archived,
+        left_to_others,
+        bytes: u64::MAX,
+        stage: Default::default(),
+    };
     let times =
         store.changelog().slices(&order, tick, |_, _| Err(())).unwrap().slices[0].region.times.clone();
     assert!((80..150).contains(&times.start.0) && times.end == Timestamp(201), "{times:?}");

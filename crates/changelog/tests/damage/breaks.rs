@@ -67,7 +67,14 @@ fn adds_get_their_serial_sums_when_their_range_leaves_and_comes_back() {
         log.write();
         let (archived, left_to_others, tick) =
             (Regions::default(), Regions::default(), Duration::from_secs(1));
-        let order = Order { archive: Epoch(1), tick, archived, left_to_others, bytes: u64::MAX };
+        let order = Order {
+            archive: Epoch(1),
+            tick,
+            archived,
+            left_to_others,
+            bytes: u64::MAX,
+            stage: Default::default(),
+        };
         for log in [log, Changelog::open(files, BUDGET * 16).unwrap()] {
             let slices = log.slices(&order, tick, |_, _| Err(())).unwrap().slices;
             let sums = slices[0].writes.to_vec().into_iter().map(|(.., sum)| sum.unwrap().integer().unwrap());

@@ -6,7 +6,14 @@ use super::*;
 
 fn order() -> Order {
     let (archived, left_to_others) = Default::default();
-    Order { archive: Epoch(1), tick: Duration::from_nanos(4), archived, left_to_others, bytes: 200 }
+    Order {
+        archive: Epoch(1),
+        tick: Duration::from_nanos(4),
+        archived,
+        left_to_others,
+        bytes: 200,
+        stage: Default::default(),
+    }
 }
 
 /// Returns the times of the writes.

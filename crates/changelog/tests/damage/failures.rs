@@ -134,7 +134,14 @@ fn write_and_park(log: &Changelog<impl Files>, batches: Range<u64>, archive: &mu
 /// The times of the slice that one order for everything gives, if its fetches find only these files.
 fn ship_from(log: &Changelog<impl Files>, archive: &BTreeMap<Parked, Vec<u8>>) -> Option<Range<u64>> {
     let (archived, left_to_others, tick) = (Regions::default(), Regions::default(), Duration::from_secs(1));
-    let order = Order { archive: Epoch(1), tick, archived, left_to_others, bytes: u64::MAX };
+    let order = Order {
+        archive: Epoch(1),
+        tick,
+        archived,
+        left_to_others,
+        bytes: u64::MAX,
+        stage: Default::default(),
+    };
     let fetch = |name, Range { start, end }| {
         Ok::<_, ()>(archive.get(&name).map_or(vec![], |bytes| bytes[start as usize..end as usize].to_vec()))
     };

@@ -26,6 +26,11 @@ pub struct ArchiveAccess {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ShippingError {
+    #[error(
+        "its change log and another replica's differ about the writes from {0} on, so it ships those only if a third bears it out; \
+         run `tessera check`"
+    )]
+    LogsDiffer(tessera_model::Timestamp),
     #[error(transparent)]
     Archive(#[from] tessera_archive::Error),
     #[error("the node does not accept {0}; add that URL, or one above it, to its --archives")]

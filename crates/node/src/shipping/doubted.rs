@@ -46,7 +46,8 @@ pub(super) fn keep(link: &Link) {
 fn set_aside(link: &Link, archive: &Archive) -> Result<bool, ShippingError> {
     let (tick, bytes) = (link.destination().tick, link.chunk_bytes * OBJECT_CHUNKS);
     let (archived, left_to_others, mut has_stored) = Default::default();
-    let order = Order { archive: link.since, tick, archived, left_to_others, bytes };
+    let order =
+        Order { archive: link.since, tick, archived, left_to_others, bytes, stage: Default::default() };
     while link.line.lock().inbox.is_some()
         && let Some(shipment) =
             read_log(link, Some(archive), |log, fetch| log.doubted_slices(&order, archive.period(), fetch))?

@@ -7,10 +7,11 @@ use std::time::Instant;
 use parking_lot::RwLockReadGuard;
 use tessera_archive::{Archive, Joiner, PERIOD_TICKS, Receipt, Sealed, WriteView};
 use tessera_model::{Span, Timestamp};
-use tessera_protocol::backup::{Ending, Order, Region};
+use tessera_protocol::backup::{Ending, Order, Region, Stage};
 use tessera_store::{Changelog, Parked, Shipment};
 
 use super::calendars::CalendarNote;
+use super::confirmation::{self, Differences};
 use super::known::between;
 use super::settings::SettingsNote;
 use super::yielding::{Backlog, CatchUp, Rest, Stopwatch};
@@ -32,6 +33,7 @@ struct Shipper<'a> {
     /// Those of the last object.
     spans: Vec<Span>,
     next_look_at: Instant,
+    differences: Differences,
 }
 
 pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Receipt>) {
@@ -42,15 +44,25 @@ pub(super) fn ship(link: &Link, orders: Receiver<Order>, receipts: SyncSender<Re
         calendar: CalendarNote::default(),
         spans: vec![],
         next_look_at: Instant::now(),
+        differences: Differences::default(),
     };
     let (mut catch_up, mut rest, mut backlog) = (CatchUp::new(false), Rest::default(), Backlog::default());
+    let mut stopwatch = Stopwatch::start();
     for order in orders {
         let Some(order) = rest.take_before(order) else {
             link.end_order(vec![], Ending::More);
             continue;
         };
-        let (order, stopwatch) = (Order { bytes: catch_up.bytes(order.bytes), ..order }, Stopwatch::start());
-        let done = link.note(Job::Slices, shipper.carry_out(&order));
+        if !matches!(order.stage, Stage::Ship(_)) {
+            stopwatch = Stopwatch::start();
+        }
+        let done = match shipper.carry_out(&Order { bytes: catch_up.bytes(order.bytes), ..order.clone() }) {
+            Ok((held, Ending::Held)) => {
+                link.end_order(held, Ending::Held);
+                continue;
+            }
+            done => link.note(Job::Slices, done),
+        };
         let (regions, end) = done.unwrap_or((vec![], Ending::Failed));
         let oldest = regions.iter().map(|region| (region.times.start, region.times.end)).min();
         link.end_order(regions, end);
@@ -98,16 +110,23 @@ impl<'a> Shipper<'a> {
         let period = archive.as_ref().map_or(order.tick * PERIOD_TICKS, |archive| archive.period());
         let read = |log: &Changelog, fetch: Fetch| log.slices(order, period, fetch);
         // Even without an archive, since this also trims what other holders have shipped.
-        let Some(shipment) = read_log(link, archive.as_ref().ok().copied(), read)? else {
+        let Some(mut shipment) = read_log(link, archive.as_ref().ok().copied(), read)? else {
             return archive.map(|_| (vec![], Ending::Failed));
         };
-        let (archive, end) = (archive?, if shipment.has_more { Ending::More } else { Ending::Done });
-        let regions: Vec<_> = shipment.slices.iter().map(|slice| slice.region.clone()).collect();
+        let archive = archive?;
         if let Some(error) = shipment.failure {
             let found = self.find_archived(archive, order)?;
             return found.map(|found| (found, Ending::More)).ok_or(ShippingError::Log(error));
         }
-        if regions.is_empty() {
+        if !shipment.held.is_empty() {
+            return Ok((shipment.held, Ending::Held));
+        }
+        self.differences.note(link, &shipment.differing);
+        let needless = confirmation::review_last_copies(link, archive, &mut shipment)?;
+        let regions =
+            Vec::from_iter(shipment.slices.iter().map(|slice| slice.region.clone()).chain(needless.iter()));
+        let end = if shipment.has_more { Ending::More } else { Ending::Done };
+        if shipment.slices.is_empty() {
             return Ok((regions, end));
         }
         // A node that has been deceived finds its peers late, and steps in for them.

@@ -160,6 +160,7 @@ mod tests {
             }]),
             left_to_others: Regions::default(),
             bytes: ORDER_BYTES,
+            stage: Default::default(),
         };
         for (next_archive, known_from) in [(1, 10), (2, 20)] {
             let mut rest = Rest::default();

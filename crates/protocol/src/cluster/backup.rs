@@ -7,9 +7,12 @@
 //! - `ticks` fences every range as the clock goes, so that an idle one holds back no cut (C2);
 //! - `now` finds a cut that has all that was answered so far (C3);
 //! - `shipping` says which holder ships what (C5);
+//! - `confirmation` finds another log to bear a node's slices out, and `hearings` answers for this node's (C8);
 //! - `bases` reads rows for the archive (C6).
 
 mod bases;
+mod confirmation;
+mod hearings;
 mod now;
 mod shipping;
 mod ticks;
@@ -17,7 +20,7 @@ mod ticks;
 use tessera_model::{Epoch, Position, Span, Timestamp};
 
 pub(crate) use self::bases::Bases;
-use self::{now::Inquiries, now::Probes, shipping::Shipping, ticks::Ticks};
+use self::{hearings::Hearings, now::Inquiries, now::Probes, shipping::Shipping, ticks::Ticks};
 use crate::context::Context;
 use crate::format::backup::FirstCopy;
 use crate::format::disk::StoreEdit;
@@ -33,6 +36,7 @@ pub(crate) struct Backup {
     pub recovered_copies: Vec<FirstCopy>,
     pub ticks: Ticks,
     pub shipping: Shipping,
+    pub hearings: Hearings,
     pub inquiries: Inquiries,
     pub probes: Probes,
     pub bases: Bases,
@@ -44,6 +48,7 @@ impl Backup {
         let archive = context.map.archive().map(|archive| archive.since);
         if self.archive != archive {
             self.shipping.forget();
+            self.hearings = Hearings::default();
             if std::mem::replace(&mut self.archive, archive).is_some() {
                 context.journal.edit(StoreEdit::EndLog);
             }

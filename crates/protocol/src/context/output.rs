@@ -5,7 +5,7 @@ use tessera_model::{Epoch, NodeId, RangeId, Reply, Span, Ticket, Timestamp};
 
 use crate::context::trace::Note;
 use crate::format::attempt::{Part, ShareId};
-use crate::format::backup::{BaseChunk, Order};
+use crate::format::backup::{BaseChunk, Hearing, Order};
 use crate::format::disk::{BlockId, BulkWork, DeferredScans, JournalWork, ReadWork, StoreWork};
 use crate::format::dispute::Dispute;
 use crate::format::snapshot::SnapshotReply;
@@ -30,6 +30,7 @@ pub struct Output {
     /// No holder lacks a block of the backlog before this one.
     pub needed_blocks: Option<BlockId>,
     pub shipping: Option<Order>,
+    pub hearing: Option<Hearing>,
     /// `None` if the node cannot give those rows now.
     pub bases: Vec<(Ticket, Option<BaseChunk>)>,
     /// The time of a cut, or else the spans whose ranges did not answer.
@@ -55,7 +56,7 @@ impl Output {
         #[rustfmt::skip]
         let Self {
             envelopes, replies, changes, comparisons, journal, store, reads, bulk, bases, nows, evaluated, evaluated_early,
-            disputes, notes, snapshots, deferred_scans: None, needed_blocks: None, shipping: None, frees_old_files: false, exit: None,
+            disputes, notes, snapshots, deferred_scans: None, needed_blocks: None, shipping: None, hearing: None, frees_old_files: false, exit: None,
         } = lane else { unreachable!("what concerns the whole node is the member's business") };
         self.envelopes.extend(envelopes);
         self.replies.extend(replies);

@@ -11,14 +11,15 @@ use tessera_map::Range;
 use tessera_model::{Epoch, Instant, NodeId, RangeId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::confirmation::Confirmation;
 use super::{cluster_time, held};
 use crate::context::{Context, Urgency};
-use crate::format::backup::{Duty, Ending, Order, Region, Regions, Shipped};
+use crate::format::backup::{Duty, Ending, Order, Question, Region, Regions, Shipped, Testimony};
 use crate::message::Message;
 use crate::replica::Replicas;
 
 /// An order reads as much as this many chunks of a copy. While the archive fails it reads one, which is then all that a try costs.
-const ORDER_CHUNKS: u64 = 64;
+pub(super) const ORDER_CHUNKS: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Shipping {
@@ -27,6 +28,7 @@ pub(crate) struct Shipping {
     /// To whom it has last left each range, when, and how much that one still had to ship. It is the node itself while it waits to
     /// be told what is archived.
     shippers: BTreeMap<RangeId, (NodeId, Instant, Duration)>,
+    confirmation: Confirmation,
     has_order: bool,
     failed_at: Option<Instant>,
 }
@@ -50,7 +52,8 @@ impl Shipping {
         if context.journal.is_voiding_the_log() {
             return;
         }
-        let (ranges, mut left_to_others) = (held(context), Regions::default());
+        let Some(stage) = self.confirmation.next_stage(context) else { return };
+        let (ranges, mut left_to_others) = (held(context), self.confirmation.postponed());
         self.shippers.retain(|&range, _| replicas.find(range).is_some());
         for range in &ranges {
             let latest = self.archived.latest(&range.span);
@@ -68,7 +71,7 @@ impl Shipping {
         let archived = std::mem::replace(&mut self.archived, ours);
         let bytes =
             context.limits.chunk_bytes as u64 * if self.failed_at.is_some() { 1 } else { ORDER_CHUNKS };
-        context.output.shipping = Some(Order { archive, tick, archived, left_to_others, bytes });
+        context.output.shipping = Some(Order { archive, tick, archived, left_to_others, bytes, stage });
         self.has_order = true;
     }
 
@@ -86,9 +89,14 @@ impl Shipping {
     pub fn on_shipped(&mut self, context: &mut Context, replicas: &Replicas, shipped: Shipped, serves: bool) {
         let (Shipped { archive, regions, end }, map) = (shipped, context.map.clone());
         self.has_order = false;
-        if !self.learn(context, archive, &regions) {
+        if !is_current(context, archive) {
             return;
+        } else if end == Ending::Held {
+            self.confirmation.ask(context, replicas, archive, regions.into_iter().collect());
+            return self.go_on(context, replicas, serves);
         }
+        self.archived.extend(regions.iter().cloned());
+        let has_more = self.confirmation.on_ended(context, &self.archived, end);
         if end == Ending::Failed || !regions.is_empty() {
             self.failed_at = (end == Ending::Failed).then(|| context.now());
         }
@@ -102,8 +110,35 @@ impl Shipping {
         for (node, regions) in news {
             context.send_with(Urgency::Soon, node, Message::Archived(archive, regions));
         }
-        if end == Ending::More && serves {
+        if has_more {
+            self.go_on(context, replicas, serves);
+        }
+    }
+
+    pub fn on_testimony(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        from: NodeId,
+        testimony: Testimony,
+        serves: bool,
+    ) {
+        if is_current(context, testimony.archive) && self.confirmation.hear(from, testimony) {
+            self.go_on(context, replicas, serves);
+        }
+    }
+
+    fn go_on(&mut self, context: &mut Context, replicas: &Replicas, serves: bool) {
+        if serves {
             self.give_order(context, replicas);
+        }
+    }
+
+    /// A node that has restarted asks about times that others have long shipped.
+    pub fn tell_archived(&self, context: &mut Context, asker: NodeId, question: &Question) {
+        let known = Regions::from_iter(question.regions.iter().cloned()).intersect(&self.archived);
+        if is_current(context, question.archive) && !known.is_empty() {
+            context.send(asker, Message::Archived(question.archive, known.iter().collect()));
         }
     }
 
@@ -115,9 +150,10 @@ impl Shipping {
         archive: Epoch,
         regions: &[Region],
     ) {
-        if !self.learn(context, archive, regions) {
+        if !is_current(context, archive) {
             return;
         }
+        self.archived.extend(regions.iter().cloned());
         for Region { span, times } in regions {
             for range in context.map.ranges_over(span).filter(|range| range.holders().contains(&from)) {
                 let rank = |node: NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), range.id.0);
@@ -132,13 +168,6 @@ impl Shipping {
         }
     }
 
-    /// Returns false if they are of an earlier archive.
-    fn learn(&mut self, context: &Context, archive: Epoch, regions: &[Region]) -> bool {
-        let is_current = context.map.archive().is_some_and(|set| set.since == archive);
-        regions.iter().filter(|_| is_current).for_each(|region| self.archived.add(region));
-        is_current
-    }
-
     pub fn report(&self, context: &Context, replicas: &Replicas) -> Vec<Duty> {
         let duty = |range: std::sync::Arc<Range>| Duty {
             range: range.id,
@@ -150,4 +179,8 @@ impl Shipping {
         };
         context.map.archive().map_or(vec![], |_| held(context).into_iter().map(duty).collect())
     }
+}
+
+fn is_current(context: &Context, archive: Epoch) -> bool {
+    context.map.archive().is_some_and(|set| set.since == archive)
 }

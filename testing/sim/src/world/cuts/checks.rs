@@ -20,6 +20,7 @@ impl World {
 
     /// C1. Call it before the ledger has the edit.
     pub fn watch_resolution(&mut self, id: MachineId, edit: &StoreEdit) -> Checked {
+        self.note_sound_writes(id, edit);
         match edit {
             StoreEdit::Resolved(_, mark) => {
                 self.count("watched", "marks", 1);
@@ -51,7 +52,7 @@ impl World {
     /// C4: all that a machine's log vouches for, though others ship most of it.
     pub fn watch_log(&mut self, id: MachineId, log: &MemoryFiles) -> Checked {
         // A node that a removed one has deceived has a false log until it knows, and is kept from shipping it.
-        if self.archive.removals > 0 || !self.has_ledger() {
+        if self.archive.removals > 0 || self.archive.false_logs.contains_key(&id) || !self.has_ledger() {
             return Ok(());
         }
         let parked = |name, place: Range<u64>| {

@@ -22,6 +22,18 @@ impl Script {
         self.world.plan.backup.harms_logs = true;
     }
 
+    /// From now on only what the machine ships must be true, and not all that it has logged.
+    pub fn expect_false_log(&mut self, machine: u32) {
+        self.world.archive.false_logs.insert(MachineId(machine), false);
+    }
+
+    /// The machine's log gets marks, but no writes, while the story goes on.
+    pub fn keep_writes_from_log(&mut self, machine: u32, story: impl FnOnce(&mut Self)) {
+        self.world.archive.false_logs.insert(MachineId(machine), true);
+        story(self);
+        self.expect_false_log(machine);
+    }
+
     /// Kills the machine, and gives it the change log of its backup.
     #[track_caller]
     pub fn roll_back_log(&mut self, machine: u32) {
@@ -63,6 +75,11 @@ impl Script {
     /// No slice can be stored for so long.
     pub fn take_archive_away(&mut self, length: Duration) {
         self.world.archive.away_until = self.world.now + length;
+    }
+
+    /// With `None`, all can store slices again.
+    pub fn let_only_reach_archive(&mut self, machine: Option<u32>) {
+        self.world.archive.only_writer = machine.map(MachineId);
     }
 
     pub fn slow_archive_by(&mut self, delay: Duration) {

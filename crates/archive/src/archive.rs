@@ -16,7 +16,7 @@ use crate::fence::ReadFences;
 use crate::format::head::{Contents, Head, Object, Part, Slice, Stored};
 use crate::format::{self, name};
 use crate::label::Label;
-use crate::{Error, Progress, Result};
+use crate::{Error, Format, Progress, Result};
 
 pub(crate) const LABEL: &str = "ARCHIVE";
 /// The period that nodes give a new archive, in ticks.
@@ -80,6 +80,8 @@ pub struct Archive {
     cluster: ClusterId,
     pub(crate) period_nanos: Arc<AtomicU64>,
     pub(crate) read_fences: Arc<ReadFences>,
+    /// The newest that it gives to slices and parts.
+    pub(crate) format: Format,
 }
 
 /// Ends without waiting, since a request to a dead mount may never return.
@@ -134,8 +136,15 @@ impl Archive {
             threads: Threads(Some(runtime)).into(),
             cluster: label.cluster,
             read_fences: Arc::default(),
+            format: Format::First,
             period_nanos: Arc::new(label.period_nanos.get().into()),
         })
+    }
+
+    /// A clone whose slices and parts take formats up to this one, if what they hold needs it.
+    #[must_use]
+    pub fn writing(&self, format: Format) -> Self {
+        Self { format, ..self.clone() }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -280,13 +289,13 @@ impl Archive {
         check((1..=bytes).contains(&head_bytes), "it is cut short")?;
         let encoded = self.bucket.get_range(&name, 0..head_bytes).await?;
         check(name::hash(&encoded) == hash, "its index does not match the hash in its name")?;
-        let head: Head = format::decode(&self.bucket, &name, &encoded)?;
+        let (head, format): (Head, _) = format::decode_with_format(&self.bucket, &name, &encoded)?;
         self.check_cluster(head.cluster, || self.bucket.url_of(&name))?;
         let usual = self.name_of(&head, &encoded);
         let is_doubted = matches!(head.contents, Contents::Slices(_)) && name::doubted(&usual) == name;
         check(usual == name || is_doubted, "it was renamed or moved")?;
         check(bytes - head_bytes == head.body_bytes, "its length has changed")?;
-        Ok(Some((Arc::new(Object { name, head_bytes, bytes, origin: head.origin }), head.contents)))
+        Ok(Some((Arc::new(Object { name, head_bytes, bytes, origin: head.origin, format }), head.contents)))
     }
 
     pub(crate) fn name_of(&self, head: &Head, encoded: &[u8]) -> String {

@@ -115,6 +115,7 @@ impl Doubted {
         for pieces in by_source.into_values() {
             let (origin, period) =
                 (pieces[0].slice.object.origin, archive.period_of(pieces[0].region.times.start));
+            let archive = archive.writing(pieces[0].slice.object.format);
             let is_idle = pieces.iter().any(|piece| piece.region.times.end > period.end);
             let mut object = if is_idle { archive.idle_writer(origin) } else { archive.slice_writer(origin) };
             for piece in pieces {

@@ -33,6 +33,8 @@ pub enum Error {
     Damaged { object: String, what: &'static str },
     #[error("{object} has format {format}, which this build cannot read; use a newer build")]
     NewerFormat { object: String, format: u32 },
+    #[error("{object} is as it was written, but {what} by this build; keep it, and use a newer build")]
+    UnknownForm { object: String, what: &'static str },
     #[error(
         "{object} belongs to cluster {found}, not {expected}; keep each cluster's archive and cursors apart"
     )]
@@ -108,6 +110,7 @@ impl Error {
             | Self::Missing { .. }
             | Self::Damaged { .. }
             | Self::NewerFormat { .. }
+            | Self::UnknownForm { .. }
             | Self::Foreign { .. }
             | Self::Pruned { .. }
             | Self::Scratch(_)

@@ -18,7 +18,7 @@ use crate::format::head::{Part, Stored};
 use crate::format::name;
 use crate::read::sort::{Sorted, Sorter};
 use crate::{
-    Archive, Error, NoteKind, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of,
+    Archive, Error, Format, NoteKind, Options, Origin, PartEnd, PartWriter, Result, Sealed, Write, cells_of,
 };
 
 /// A restore can end ranges only where parts end.
@@ -129,7 +129,7 @@ impl Import {
         let settings = self.settings.as_ref().map_or(0, |(_, content)| name::hash(content));
         let epoch = self.outcomes_since.map_or(Epoch(0), |_| HAS_OUTCOMES);
         let cluster = ClusterId((self.digest.sum as u64 ^ settings as u64 ^ epoch.0 << 1) | 1);
-        let archive = Archive::create(url, cluster, (*self.options).clone())?;
+        let archive = Archive::create(url, cluster, (*self.options).clone())?.writing(Format::NEWEST);
         if let Some((number, content)) = &self.settings {
             archive.put_note(NoteKind::Settings, *number, content)?;
         }

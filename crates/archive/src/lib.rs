@@ -45,6 +45,7 @@ mod write;
 pub use archive::{Archive, Options, PERIOD_TICKS};
 pub use doubted::{Doubted, DoubtedGap};
 pub use error::{Error, Result, despite_deletions};
+pub use format::Format;
 pub use format::block::{Write, WriteView};
 pub use format::head::Origin;
 pub use import::Import;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{ClusterId, Opaque, Timestamp};
 
 use crate::format::{self, name};
-use crate::{Archive, Error, Result};
+use crate::{Archive, Error, Format, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NoteKind {
@@ -61,12 +61,21 @@ impl Note {
 
 impl Archive {
     pub(crate) fn encode_note(&self, kind: NoteKind, number: u64, content: &[u8]) -> (Note, Vec<u8>) {
-        let bytes = format::encode(&(self.cluster(), Opaque::new(content)));
+        self.encode_note_as(Format::First, kind, number, content)
+    }
+
+    fn encode_note_as(&self, format: Format, kind: NoteKind, number: u64, content: &[u8]) -> (Note, Vec<u8>) {
+        let bytes = format::encode_as(format, &(self.cluster(), Opaque::new(content)));
         (Note { kind, number, hash: name::hash(&bytes) }, bytes)
     }
 
     pub fn put_note(&self, kind: NoteKind, number: u64, content: &[u8]) -> Result<Note> {
-        let (note, bytes) = self.encode_note(kind, number, content);
+        self.put_note_as(Format::First, kind, number, content)
+    }
+
+    /// For content that the readers of earlier formats would misread.
+    pub fn put_note_as(&self, format: Format, kind: NoteKind, number: u64, content: &[u8]) -> Result<Note> {
+        let (note, bytes) = self.encode_note_as(format, kind, number, content);
         if !self.store(&note.name(), &bytes[..], bytes.len() as u64)? {
             self.note(note)?;
         }
@@ -85,7 +94,10 @@ impl Archive {
     }
 
     pub fn decoded_note<T>(&self, note: Note, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {
-        decode(&self.note(note)?).ok_or_else(|| self.bucket.damaged(&note.name(), "it cannot be decoded"))
+        decode(&self.note(note)?).ok_or_else(|| Error::UnknownForm {
+            object: self.bucket.url_of(&note.name()),
+            what: "it cannot be decoded",
+        })
     }
 
     /// In the order of their numbers.

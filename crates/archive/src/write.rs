@@ -16,7 +16,7 @@ use crate::format::block::{self, Digest, Encoder, WriteView};
 use crate::format::head::{Block, Contents, Head, Part, Section, Slice};
 use crate::read::section::SectionReader;
 use crate::read::windows::ALWAYS;
-use crate::{Archive, Error, Origin, Region, Result, Write, cells_of, format};
+use crate::{Archive, Error, Format, Origin, Region, Result, Write, cells_of, format};
 
 /// The sections of an object.
 struct Body {
@@ -27,6 +27,7 @@ struct Body {
     section_start: u64,
     table: Vec<Block>,
     block: Encoder,
+    format: Format,
     /// A call has failed, so the object might lack something that its head would claim.
     is_spoilt: bool,
 }
@@ -36,7 +37,17 @@ impl Body {
         let file =
             tempfile::spooled_tempfile_in(archive.options.object_memory_bytes, &archive.options.scratch);
         let (archive, table, block) = (archive.clone(), Vec::new(), Encoder::default());
-        Self { archive, origin, file, bytes: 0, section_start: 0, table, block, is_spoilt: false }
+        Self {
+            archive,
+            origin,
+            file,
+            bytes: 0,
+            section_start: 0,
+            table,
+            block,
+            format: Format::First,
+            is_spoilt: false,
+        }
     }
 
     fn guarded(&mut self, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
@@ -54,6 +65,7 @@ impl Body {
             let (first_cell, first_time) = (write.cell.to_cell(), write.version.at);
             self.table.push(Block { first_cell, first_time, bytes: 0, checksum: 0 });
         }
+        self.format = self.format.max(write.format().min(self.archive.format));
         self.block.push(write);
         if self.block.bytes() >= self.archive.options.block_bytes { self.end_block() } else { Ok(()) }
     }
@@ -83,7 +95,7 @@ impl Body {
         require(!self.is_spoilt, "an object cannot be finished after an error")?;
         let (cluster, body_bytes) = (self.archive.cluster(), self.bytes);
         let index = Head { cluster, origin: self.origin, body_bytes, contents };
-        let head = format::encode(&index);
+        let head = format::encode_as(self.format, &index);
         Ok(Sealed {
             name: self.archive.name_of(&index, &head),
             cluster,
@@ -175,6 +187,7 @@ impl SliceWriter {
     pub(crate) fn copy(&mut self, slice: Slice, sources: impl Iterator<Item = SectionReader>) -> Result<()> {
         self.body.guarded(|body| {
             for mut source in sources {
+                body.format = body.format.max(source.format());
                 while let Some((line, block)) = source.next_block()? {
                     body.table.push(line);
                     body.append(&block)?;

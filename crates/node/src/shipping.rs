@@ -27,7 +27,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tessera_archive::{Archive, Debts, Origin, Probe};
+use tessera_archive::{Archive, Debts, Format, Origin, Probe};
 use tessera_map::Map;
 use tessera_model::{Epoch, NodeId, Span, Ticket, Timestamp};
 use tessera_protocol::backup::{BaseChunk, BaseRead, Duty, Ending, Hearing, Order, Region, Shipped};
@@ -293,6 +293,10 @@ impl Link {
     fn origin(&self) -> Origin {
         let map = self.map.lock();
         Origin { writer: self.me, epoch: map.epoch(), map_hash: map.hash() }
+    }
+
+    fn format(&self) -> Format {
+        Format::of_cluster(self.map.lock().version().has_second_archive_format())
     }
 
     fn end_order(&self, regions: Vec<Region>, end: Ending) {

@@ -9,10 +9,12 @@ use tessera_model::codec::{Reader, put_number, put_string};
 use tessera_model::{Cell, CellView, Expiry, Uuid, Value, Version};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::Format;
+
 const OUTCOME: u8 = 1;
 const DELETES: u8 = 2;
 const SAME_VERSION: u8 = 4;
-/// Only a cluster of version 10 writes it.
+/// Since cluster version 10.
 const EXPIRES: u8 = 16;
 
 /// No reader makes room for a longer block.
@@ -99,6 +101,10 @@ impl<'a> WriteView<'a> {
     #[inline]
     pub fn is_before(self, cell: &Cell) -> bool {
         self.cell < cell.view()
+    }
+
+    pub(crate) fn format(self) -> Format {
+        if self.expiry.is_set() { Format::Second } else { Format::First }
     }
 
     pub fn is_loadable(self, is_outcome: fn(&[u8]) -> bool) -> bool {

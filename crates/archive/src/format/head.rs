@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_model::{Cell, ClusterId, Epoch, NodeId, Timestamp};
 
-use crate::Region;
+use crate::{Format, Region};
 
 /// Who wrote an object, and under which map. It tells an operator whom to believe when two disagree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,9 @@ pub struct Object {
     pub head_bytes: u64,
     pub bytes: u64,
     pub origin: Origin,
+    /// Only those who copy its sections need it, and they read its head.
+    #[serde(skip)]
+    pub format: Format,
 }
 
 /// A slice or a part, with all that it takes to read it.

@@ -74,6 +74,11 @@ impl Request {
         self.bucket.damaged(&self.object.name, what)
     }
 
+    /// For bytes that have passed their checksum.
+    fn unknown(&self, what: &'static str) -> Error {
+        Error::UnknownForm { object: self.bucket.url_of(&self.object.name), what }
+    }
+
     async fn get(&self, range: Range<u64>) -> Result<Bytes> {
         let Object { name, head_bytes, .. } = &*self.object;
         self.bucket.get_range(name, head_bytes + range.start..head_bytes + range.end).await
@@ -163,6 +168,10 @@ impl Archive {
 }
 
 impl SectionReader {
+    pub fn format(&self) -> crate::Format {
+        self.request.object.format
+    }
+
     pub fn check(mut self) -> Result<()> {
         self.find_map(|_| None::<()>).map(drop)
     }
@@ -180,9 +189,9 @@ impl SectionReader {
         loop {
             while !self.block.is_done() {
                 let write =
-                    self.block.write().ok_or_else(|| self.request.damaged("a row cannot be decoded"))?;
+                    self.block.write().ok_or_else(|| self.request.unknown("a row cannot be decoded"))?;
                 if !write.is_loadable(self.archive.options.is_outcome) {
-                    return Err(self.request.damaged("an outcome cannot be decoded"));
+                    return Err(self.request.unknown("an outcome cannot be decoded"));
                 }
                 if self.request.wanted.has(write)
                     && let Some(found) = take(write)
@@ -192,7 +201,7 @@ impl SectionReader {
             }
             let Some((_, block)) = self.next_block()? else { return Ok(None) };
             self.block =
-                Decoder::new(&block).ok_or_else(|| self.request.damaged("a block cannot be decoded"))?;
+                Decoder::new(&block).ok_or_else(|| self.request.unknown("a block cannot be decoded"))?;
         }
     }
 

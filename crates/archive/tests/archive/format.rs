@@ -104,8 +104,59 @@ fn this_build_reads_the_sample() {
 
 #[test]
 fn a_later_format_is_refused() {
-    let (folder, label) = (folder(), b"TESSARCH\0\0\0\x02anything");
+    let (folder, label) = (folder(), b"TESSARCH\0\0\0\x03anything");
     let checksum = xxhash_rust::xxh3::xxh3_64(label).to_be_bytes();
     fs::write(folder.path().join("ARCHIVE"), [&label[..], &checksum].concat()).unwrap();
-    fails_with(Archive::open(&url(folder.path()), options()), &["format 2", "newer build"]);
+    fails_with(Archive::open(&url(folder.path()), options()), &["format 3", "newer build"]);
+}
+
+/// The number that every release reads before anything else of an object.
+fn format_of(folder: &Path, name: &str) -> u8 {
+    fs::read(folder.join(name)).unwrap()[11]
+}
+
+fn with_a_lifetime(at: u64) -> Write {
+    Write { expiry: tessera_model::Expiry::from_unix_ms(2_000_000_000_000), ..put(at, "receipt", "paid") }
+}
+
+#[test]
+fn only_objects_with_a_lifetime_take_the_second_format_and_only_once_the_cluster_has_it() {
+    for (allowed, number) in [(Format::First, 1), (Format::Second, 2)] {
+        let (folder, archive) = fresh();
+        let archive = archive.writing(allowed);
+        let [plain, _] = base(10).write(&archive, &[put(5, "a", "1")]);
+        let slice = ship(&archive, 1, all(10..20), &[with_a_lifetime(15)]);
+        let [part, _] = base(20).write(&archive, &[put(5, "a", "1"), with_a_lifetime(15)]);
+        assert_eq!([plain, slice, part].map(|name| format_of(folder.path(), &name)), [1, number, number]);
+        assert_eq!(problems(&archive), [""; 0]);
+    }
+}
+
+#[test]
+fn a_joined_object_has_the_newest_format_of_its_sources() {
+    let ((folder, archive), mut joiner) = (fresh(), Joiner::default());
+    for (times, write) in
+        [(10..20, with_a_lifetime(15)), (20..30, put(25, "a", "1")), (100..110, put(105, "a", "2"))]
+    {
+        let mut object = archive.writing(Format::Second).slice_writer(node(1));
+        object.add(all(times), NEVER, [write]).unwrap();
+        let mut object = object.finish().unwrap();
+        archive.put(&mut object).unwrap();
+        joiner.add(&archive, object.receipt()).unwrap();
+    }
+    let largest = files(folder.path()).into_iter().map(|path| fs::read(path).unwrap()).max_by_key(Vec::len);
+    assert_eq!(largest.unwrap()[11], 2);
+}
+
+#[test]
+fn an_intact_object_with_an_unknown_form_is_not_called_damaged() {
+    let (folder, archive) = fresh();
+    let later = Archive::open(&url(folder.path()), Options { is_outcome: |_| true, ..options() }).unwrap();
+    base(10).write(&later, &[]);
+    let outcome = Write { value: Some(tessera_model::Value::new("a later form")), ..outcome(15, 1) };
+    let slice = ship(&later, 1, all(10..20), &[outcome]);
+    fails_with(cut(&archive, 20), &[&slice, "keep it, and use a newer build"]);
+    let note = later.put_note(NoteKind::Settings, 1, b"a later form").unwrap();
+    fails_with(archive.decoded_note(note, |_| None::<()>), &["keep it, and use a newer build"]);
+    assert!(problems(&archive).iter().all(|problem| !problem.contains("damaged")));
 }

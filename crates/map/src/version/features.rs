@@ -91,4 +91,6 @@ features! {
     has_unrounded_lapses since V11;
     /// A slice is shipped once another replica's log has borne it out.
     has_confirmed_slices since V11;
+    /// An archive's object that holds a form which some release cannot read says so in its head.
+    has_second_archive_format since V11;
 }

@@ -58,7 +58,7 @@ fn write_part(
 ) -> Result<Option<FoundPart>, ShippingError> {
     let Some(mut chunk) = read(&cells.start) else { return Ok(None) };
     let BaseChunk { from, mut to, mut horizon, .. } = chunk;
-    let mut part = archive.part_writer(link.origin(), cells.start.clone(), from);
+    let mut part = archive.writing(link.format()).part_writer(link.origin(), cells.start.clone(), from);
     let end = loop {
         chunk.rows.into_iter().try_for_each(|(cell, row)| part.push(cell, &row))?;
         let end = chunk.cursor.unwrap_or_else(|| cells.end.clone()).min(cells.end.clone());

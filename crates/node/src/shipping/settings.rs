@@ -41,7 +41,7 @@ impl ArchivedSettings {
     /// The newest that the archive knows of. Rows can be read without the settings, so damage to those is no error here.
     pub fn last_tick(archive: &Archive) -> tessera_archive::Result<Duration> {
         let tick_ms = match Self::read(archive) {
-            Err(tessera_archive::Error::Damaged { .. }) => None,
+            Err(tessera_archive::Error::Damaged { .. } | tessera_archive::Error::UnknownForm { .. }) => None,
             read => read?.and_then(|settings| settings.tick_ms),
         };
         Ok(tick_ms.map_or(archive.tick(), |ms| Duration::from_millis(ms.into())))

@@ -151,6 +151,7 @@ pub(super) fn object_of(
     archive: &Archive,
     shipment: &Shipment,
 ) -> tessera_archive::Result<Sealed> {
+    let archive = archive.writing(link.format());
     let (origin, is_idle) = (link.origin(), shipment.is_idle(archive.period()));
     let mut object = if is_idle { archive.idle_writer(origin) } else { archive.slice_writer(origin) };
     for slice in &shipment.slices {

@@ -160,6 +160,10 @@ pub fn exit_of(error: &Error) -> Option<Exit> {
         | Error::Pruned { .. }
         | Error::Foreign { .. } => Some(Exit::Refused),
         Error::SlicesDiffer { .. } | Error::BasesDiffer { .. } => Some(Exit::Differ),
-        Error::Missing { .. } | Error::Damaged { .. } | Error::NewerFormat { .. } | Error::Scratch(_) => None,
+        Error::Missing { .. }
+        | Error::Damaged { .. }
+        | Error::NewerFormat { .. }
+        | Error::UnknownForm { .. }
+        | Error::Scratch(_) => None,
     }
 }

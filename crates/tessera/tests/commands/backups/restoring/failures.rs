@@ -224,7 +224,9 @@ fn an_outcome_that_cannot_be_decoded_is_not_restored() {
         let end = PartEnd { cell: cells.end, to: at, resumed: Timestamp(0), horizon: at };
         archive.put(&mut part.finish(end).unwrap()).unwrap();
     }
-    Founders::start(3, &place).restore(&place, "").fails(4, "is damaged: an outcome cannot be decoded");
+    Founders::start(3, &place)
+        .restore(&place, "")
+        .fails(4, "an outcome cannot be decoded by this build; keep it");
 }
 
 #[test]

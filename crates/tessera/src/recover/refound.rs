@@ -82,6 +82,8 @@ async fn publish(cluster: &mut Cluster, archive: &Archive, hash: u128, proposal:
     });
     let (regions, writes) = (Vec::from_iter(regions), Vec::from_iter(writes));
     let has_lost_outcomes = proposal.draft.has_lost_outcomes();
+    let archive = &archive
+        .writing(tessera_archive::Format::of_cluster(cluster.map.version().has_second_archive_format()));
     on_archive(archive, move |archive| archive.put_recovered(origin, &regions, &writes, has_lost_outcomes))
         .await
 }

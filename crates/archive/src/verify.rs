@@ -115,7 +115,7 @@ impl Archive {
                 Ok(())
             }
         };
-        for note in self.notes(NoteKind::Settings)? {
+        for note in [self.notes(NoteKind::Settings)?, self.notes(NoteKind::Calendar)?].concat() {
             self.note(note).map(drop).or_else(&mut *on_problem)?;
         }
         let closed = self.last_closed()?;

@@ -105,6 +105,8 @@ impl LoadError {
 /// One try at an order.
 struct Load {
     order: LoadOrder,
+    /// The rows stay in their own cluster.
+    is_recovery: bool,
     is_called_off: AtomicBool,
     bytes: AtomicU64,
     copies: Mutex<Vec<FirstCopy>>,
@@ -163,7 +165,14 @@ impl<'scope, 'env> Restore<'scope, 'env> {
             _ => {
                 self.call_off();
                 let (is_called_off, bytes, copies, failure) = Default::default();
-                let load = Arc::new(Load { order, is_called_off, bytes, copies, failure });
+                let load = Arc::new(Load {
+                    order,
+                    is_recovery: node.map().is_some(),
+                    is_called_off,
+                    bytes,
+                    copies,
+                    failure,
+                });
                 self.thread.give([Job::Load(load.clone())])?;
                 self.load.insert(load).clone()
             }

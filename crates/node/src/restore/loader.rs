@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessera_archive::{Archive, Cut, Note, NoteKind};
 use tessera_budget::Work;
-use tessera_model::{Cell, CopyHash, CopyId, Row, Uuid, Version};
+use tessera_model::{Age, Cell, CopyHash, CopyId, Row, Timestamp, Uuid, Version};
 use tessera_protocol::backup::FirstCopy;
 use tessera_protocol::disk::BulkWork;
 use tessera_store::Store;
 
 use super::{Job, Load, LoadError, RangeToLoad};
-use crate::{ArchivedSettings, Error, Options, RevokedNames, ShippingError, threads};
+use crate::{ArchivedSettings, Error, Options, RevokedNames, ShippingError, archived_age, threads};
 
 /// Each takes two cores, and about 100 MB while it sorts slices.
 const RANGES_MAX: usize = 4;
@@ -140,7 +140,9 @@ impl<'a> Loader<'a> {
 
     fn write(&self, load: &Load, archive: &Archive, range: &RangeToLoad) -> Result<CopyHash, LoadError> {
         let plan = Note { kind: NoteKind::Plan, number: load.order.cut.at.0, hash: range.plan };
-        let batches = read(archive.clone(), plan).map_err(Error::Thread)?;
+        // L6: a new cluster with longer ticks would find them again. Founders of an older release would keep them.
+        let drops_gone_rows = !load.is_recovery && load.order.version.has_calendar();
+        let batches = read(archive.clone(), plan, drops_gone_rows).map_err(Error::Thread)?;
         let (mut copy, mut allowed_bytes) = (self.store.begin_first_copy(range.copy)?, 0);
         loop {
             let Batch { rows, bytes } = load.receive(&batches)?.map_err(ShippingError::from)?;
@@ -188,20 +190,31 @@ impl Load {
     }
 }
 
-fn read(archive: Archive, plan: Note) -> std::io::Result<Receiver<tessera_archive::Result<Batch>>> {
+fn read(
+    archive: Archive,
+    plan: Note,
+    drops_gone_rows: bool,
+) -> std::io::Result<Receiver<tessera_archive::Result<Batch>>> {
     let (sender, batches) = mpsc::sync_channel(BATCHES_AHEAD);
-    threads::spawn("restore-read", move || match archive.planned_cut(plan) {
-        Ok(mut cut) => while sender.send(next_batch(&mut cut)).is_ok() {},
+    let open = move || {
+        let age = if drops_gone_rows { archived_age(&archive, Timestamp(plan.number))? } else { None };
+        Ok((archive.planned_cut(plan)?, age.unwrap_or_default()))
+    };
+    threads::spawn("restore-read", move || match open() {
+        Ok((mut cut, age)) => while sender.send(next_batch(&mut cut, age)).is_ok() {},
         Err(error) => drop(sender.send(Err(error))),
     })?;
     Ok(batches)
 }
 
-fn next_batch(cut: &mut Cut) -> tessera_archive::Result<Batch> {
+fn next_batch(cut: &mut Cut, age: Age) -> tessera_archive::Result<Batch> {
     let mut batch = Batch::default();
     while batch.bytes < BATCH_BYTES
         && let Some((cell, row)) = cut.next().transpose()?
     {
+        if row.at(age).is_none() {
+            continue;
+        }
         let fixed_bytes = if let Cell::Value(_) = cell { Version::BYTES } else { size_of::<Uuid>() };
         batch.bytes += (cell.key().len() + row.value.len() + fixed_bytes) as u64;
         batch.rows.push((cell, row));

@@ -1,11 +1,12 @@
 //! Rows with lifetimes, through the commands, the archive and a restore.
 
 use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::backups::place::{Place, lines_of, row_lines, time};
+use crate::backups::place::{Place, decoded, lines_of, row_lines, time};
 use crate::backups::restoring::founders::Founders;
 use crate::harness::{Dev, eventually, tessera};
 
@@ -72,4 +73,52 @@ fn a_lifetime_needs_a_unit_and_a_finalized_upgrade() {
     let refused = dev.run("put a 1 --keep-for 90d");
     assert!(refused.code != Some(0) && refused.stderr.contains("tessera upgrade finalize"), "{refused:?}");
     assert_eq!(keys(&dev.json("scan")["entries"]), [""; 0]);
+}
+
+/// Its ids expire until an hour after the cut, which has nothing to do with its rows.
+#[test]
+fn an_export_has_the_living_rows_of_a_cluster_that_was_restored_without_outcomes() {
+    let (folder, imported, place) = (TempDir::new().unwrap(), Place::folder(), Place::folder());
+    let (file, now) = (folder.path().join("rows"), UNIX_EPOCH.elapsed().unwrap());
+    let (version, expiry) = (format!("{:016x}{:032x}", now.as_nanos(), 1), now.as_millis() + 1_800_000);
+    fs::write(
+        &file,
+        format!(r#"{{"key":"YQ==","value":"","version":"{version}","expires_unix_ms":{expiry}}}"#),
+    )
+    .unwrap();
+    tessera(&format!("import {} --to {}", file.display(), imported.url)).succeeds();
+    let founders = Founders::start(3, &imported);
+    founders.restore(&imported, "").succeeds();
+    let run = |line: &str| tessera(&format!("{line} --json --addr {}", founders.address(0))).succeeds();
+    run(&format!("backup start --to {} --tick 200ms", place.url));
+    assert_eq!(place.export(time(&lines_of(&run("backup now"))[0]["at"])).len(), 1);
+}
+
+#[test]
+fn an_export_has_the_rows_of_a_snapshot_while_the_horizon_lags() {
+    let (mut dev, place) = (Dev::start("--nodes 3 --ranges 1 --retention 1min"), Place::folder());
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    let steps = Vec::from_iter((1..400).map(|number| format!("put-for {}ms k{number:03} 1", number * 250)));
+    dev.spawn(["txn"].into_iter().chain(steps.iter().map(String::as_str))).wait().succeeds();
+    dev.stop();
+    // No call can make the horizon lag.
+    std::thread::sleep(Duration::from_secs(9));
+    dev.restart();
+    let snapshot = dev.json("scan --snapshot --limit 1000");
+    let (at, first) = (time(&snapshot["at"]), &snapshot["entries"][0]);
+    assert!(expiry(first).unwrap() * 1_000_000 < at, "the horizon does not lag: {first} at {at}");
+    dev.run("backup now").succeeds();
+    let exported = lines_of(&row_lines(&place.run(&format!("export --at {at}")).succeeds()));
+    assert_eq!(Vec::from_iter(exported.iter().map(|row| decoded(&row["key"]))), keys(&snapshot["entries"]));
+}
+
+#[test]
+fn a_restore_with_a_longer_retention_brings_no_row_back() {
+    let (dev, place) = (Dev::start("--nodes 3 --ranges 1 --retention 1min"), Place::folder());
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    dev.spawn(["txn", "put-for 1ms brief 1", "put kept 2"]).wait().succeeds();
+    eventually("the row has gone", || (dev.run("scan").succeeds() == "kept\t2").then_some(()));
+    let (at, founders) = (time(&dev.json("backup now")["at"]), Founders::start(3, &place));
+    founders.restore(&place, &format!("--at {at} --retention 7d")).succeeds();
+    assert_eq!(tessera(&format!("scan --addr {}", founders.address(0))).succeeds(), "kept\t2");
 }

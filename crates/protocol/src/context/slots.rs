@@ -116,6 +116,8 @@ pub(crate) struct Footprint {
     pub spans: Spans,
     /// Of the share, at its place in the queues.
     pub age: Age,
+    /// That place is beyond the share's limit.
+    pub is_stalled: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -159,6 +161,12 @@ impl Slot {
     #[inline(always)]
     pub fn row_at(&self, age: Age) -> Option<Option<&Row>> {
         if self.content.expiry().has_passed(age) { Some(None) } else { self.row() }
+    }
+
+    /// Whether it has a row that has gone by this age, or is not known to have none.
+    pub fn may_have_gone(&self, age: Age) -> bool {
+        let is_known = self.row().is_some() || matches!(self.content, Content::Dropped(..));
+        matches!(self.cell, Cell::Value(_)) && (!is_known || self.content.expiry().has_passed(age))
     }
 
     /// What a write would replace.

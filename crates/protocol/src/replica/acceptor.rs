@@ -3,21 +3,22 @@
 //! All ordering rests on one promise: having *witnessed* a timestamp for an attempt, a replica votes
 //! above it for every conflicting attempt that it has yet to vote on.
 
+mod ages;
 mod replay;
 mod scans;
 mod voter;
 mod witness;
 
-use tessera_map::Map;
 use tessera_map::Range;
 use tessera_model::{Age, GenerationId, Span, Timestamp};
 
+pub(super) use self::ages::highest_vote;
 use self::scans::Scans;
 pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
 use super::records::Records;
 use crate::context::Context;
-use crate::format::attempt::{Ballot, Decision, Share, ShareId, Vote};
+use crate::format::attempt::{Ballot, Decision, ShareId, Vote};
 use crate::format::floor::{Fence, Fences};
 use crate::format::message::{Notice, Stance};
 use crate::format::trust::timestamp_cache::{PriorTimestamps, TimestampCache};
@@ -29,6 +30,8 @@ pub(super) struct Acceptor {
     /// It votes above this, whatever the keys.
     votes_above: Timestamp,
     highest_witnessed: Timestamp,
+    /// That of the share that it last voted for. It votes above all stalled attempts with lower ones.
+    last_limit: Age,
     scans: Scans,
 }
 
@@ -106,17 +109,6 @@ impl Acceptor {
         self.votes_above = self.votes_above.max(at);
         self.scans.forget_up_to(at);
         self.raise_highest(at);
-    }
-
-    /// L3: no attempt gets a lower age than one that the replica has witnessed. `None` if the share's limit is in the way.
-    #[inline]
-    fn least_vote(&self, map: &Map, share: &Share) -> Option<Timestamp> {
-        let (time, limit) = (share.id.attempt.time, share.ageing.limit.unwrap_or(Age(Timestamp::MAX)));
-        if self.highest_witnessed <= time.min(limit.0) || !map.version().has_lifetimes() {
-            return Some(time);
-        }
-        let age = map.age_at(self.highest_witnessed);
-        (age <= limit).then_some(time.max(age.0))
     }
 
     fn raise_highest(&mut self, at: Timestamp) {
@@ -205,6 +197,7 @@ impl Acceptor {
         let open = former.fences.iter().filter(|(id, _)| range.generation(*id).is_some());
         open.for_each(|(generation, fence)| self.fences.set(generation, fence));
         self.votes_above = self.votes_above.max(former.votes_above);
+        self.last_limit = Age::default();
         self.scans.inherit(&former.scans);
         self.raise_highest(former.highest_witnessed);
     }

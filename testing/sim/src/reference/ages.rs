@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessera_map::ClusterVersion;
-use tessera_model::{Age, Ageing, Expiry, Key, Lifetime, Operation, Timestamp, Transaction};
+use tessera_model::{Age, Ageing, Expiry, Key, Lifetime, Operation, Timestamp, Transaction, Version};
 
-use super::State;
+use super::{Run, State};
+use crate::breach::{Breach, Checked};
 
 const MS: u64 = 1_000_000;
 
@@ -66,6 +67,31 @@ impl Shown {
             }
         }
         has_met
+    }
+}
+
+/// The rows that transactions have found gone, each with the first that did.
+#[derive(Default)]
+pub struct Gone(BTreeMap<(Key, Version), Version>);
+
+impl Gone {
+    /// Takes the next transaction of a serial order, and the state before it.
+    pub fn follow(&mut self, state: &State, run: &Run) -> Checked {
+        // What a scan finds counts only if a client has had it.
+        let mut transaction = run.transaction.clone();
+        transaction.operations.retain(|it| run.is_answered || it.key().is_some());
+        for (key, (row, _)) in state.iter().filter(|(key, _)| meets(&transaction, key)) {
+            let Some(row) = row else { continue };
+            if row.expiry.has_passed(run.calendar.age) {
+                self.0.entry((key.clone(), row.version)).or_insert(run.version);
+            } else if let Some(first) = self.0.get(&(key.clone(), row.version)) {
+                return Err(Breach::new(
+                    "a row comes back",
+                    format!("{:?} finds {key:?} after {first:?}", run.version),
+                ));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,9 +1,12 @@
-//! A row with a lifetime is never gone early, and never comes back (L1 to L5). The reference model judges every answer.
+//! A row with a lifetime is never gone early, and never comes back (L1 to L7). The reference model judges every answer.
+
+mod order;
+mod recoveries;
 
 use tessera_model::{
     Answer, Failure, Guard, Key, Lifetime, Operation, Scan, Span, Test, Timestamp, Value, Verdict,
 };
-use tessera_sim::{Fault, Versions};
+use tessera_sim::{Fault, RuleId, Versions};
 
 use super::*;
 
@@ -214,6 +217,17 @@ fn lifetimes_are_refused_until_the_upgrade_is_finalized() {
         vec![Operation::TimedPut(Key::new("k0"), Value::new("7"), Lifetime::For(9))],
     );
     assert_eq!(cluster.await_reply(call), Err(Failure::NoLifetimes));
+}
+
+/// With the default retention, the next tick is minutes away.
+#[test]
+fn a_put_whose_expiry_has_passed_deletes_its_key() {
+    let mut cluster = Script::with(Plan { tallies: true, ..plan(&[&[1, 2, 3]]) });
+    run(&mut cluster, Operation::Put(Key::new("k0"), Value::new("8")));
+    let lifetime = Lifetime::Until(cluster.true_time().0 / 1_000_000 - 1);
+    run(&mut cluster, Operation::TimedPut(Key::new("k0"), Value::new("7"), lifetime));
+    assert_eq!(cluster.read(2, "k0"), "");
+    cluster.finish();
 }
 
 /// `V2-ageless`.

@@ -47,7 +47,7 @@ fn tells_a_result(message: &Message) -> bool {
     )
 }
 
-fn lose_results_for(cluster: &mut Script, deaf: &'static [u32]) -> RuleId {
+pub fn lose_results_for(cluster: &mut Script, deaf: &'static [u32]) -> RuleId {
     cluster.discard_messages(move |parcel, message| deaf.contains(&parcel.to.0) && tells_a_result(message))
 }
 

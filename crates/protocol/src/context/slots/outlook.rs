@@ -1,6 +1,6 @@
 //! What stands ahead of an attempt, for its executor and for the overload policy.
 
-use tessera_model::{Spans, Timestamp, Version};
+use tessera_model::{Age, Spans, Timestamp, Version};
 
 use super::{Footprint, Head, Heads, Owner, Slot, Slots, Touch, Waiter};
 use crate::format::attempt::ShareId;
@@ -8,13 +8,22 @@ use crate::format::attempt::ShareId;
 /// An attempt whose scans have yet to be read, and are still wanted.
 pub(crate) struct QueuedScan {
     pub waiter: Waiter,
+    pub age: Age,
     spans: Spans,
     heads: Heads,
 }
 
 impl QueuedScan {
-    pub fn new(waiter: Waiter, spans: Spans) -> Self {
-        Self { waiter, heads: Heads::of(&spans), spans }
+    pub fn new(waiter: Waiter, Footprint { spans, age, .. }: &Footprint) -> Self {
+        Self { waiter, age: *age, heads: Heads::of(spans), spans: spans.clone() }
+    }
+
+    pub fn has(&self, slot: &Slot) -> bool {
+        slot.is_in(&self.spans)
+    }
+
+    pub fn overlaps(&self, spans: &Spans) -> bool {
+        self.spans.iter().any(|ours| spans.iter().any(|theirs| ours.overlaps(theirs)))
     }
 
     /// The head is the slot's.

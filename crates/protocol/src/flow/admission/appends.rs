@@ -37,11 +37,13 @@ impl Appends {
         share: &Share,
         footprint: &Footprint,
         from: NodeId,
+        has_other_cause: bool,
     ) -> bool {
         let Cost { bytes, unsized_values } = cost(&context.slots, share, footprint);
         let left = UNSIZED_MAX.saturating_sub(context.burden.appends.total.unsized_values);
         // A branch sees the account as it was at the fork.
-        let waits = bytes > 0 && context.is_branch()
+        let waits = has_other_cause
+            || bytes > 0 && context.is_branch()
             || unsized_values > 0 && !context.may_append_unsized(unsized_values, left);
         if waits {
             self.waiting.insert(share.id, from);

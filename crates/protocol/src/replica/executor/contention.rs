@@ -11,6 +11,7 @@ impl Executor {
             slot.queue.last_rival().is_some_and(|last| !slot.is_calm(last))
                 || touch.writes && outlook.scans_of(slot).next().is_some()
         }) || execution.has_scans()
+            || self.younger_reader(context, execution).is_some()
     }
 
     /// A replica takes a tally for stuck, and so keeps its queue short, only once a much later one has passed it there.

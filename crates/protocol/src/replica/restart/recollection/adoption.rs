@@ -8,7 +8,7 @@ use crate::context::report::Event;
 use crate::format::attempt::{Decision, Ruling, Share, ShareId, Vote};
 use crate::format::floor::Fence;
 use crate::format::trust::timestamp_cache::PriorTimestamps;
-use crate::replica::acceptor::{Acceptor, Voter};
+use crate::replica::acceptor::{Acceptor, Voter, highest_vote};
 use crate::replica::group::Group;
 
 impl Recollection {
@@ -77,7 +77,9 @@ impl Recollection {
         } else if is_for_id {
             Vote::For(time)
         } else {
-            Vote::For(time.max(acceptor.highest_witnessed().next()))
+            // The fast path was not taken, so no recovery needs a vote that L3 forbids.
+            let vote = time.max(acceptor.highest_witnessed().next());
+            if vote <= highest_vote(share) { Vote::For(vote) } else { Vote::Abstention }
         }
     }
 }

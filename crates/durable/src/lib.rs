@@ -8,14 +8,20 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::XattrFlags;
+use rustix::io::Errno;
+
 /// The permissions that a new file usually gets, before the umask.
 const USUAL_MODE: u32 = 0o666;
+const ACCESS_LIST: &str = "system.posix_acl_access";
+/// Of any extended attribute.
+const LIST_BYTES_MAX: usize = 64 << 10;
 
 pub struct Contents<'a> {
     pub path: PathBuf,
     pub bytes: &'a [u8],
     /// A new file's permissions, before the umask. If they are narrower than usual, it matters who may read the file, so one
-    /// that is replaced keeps its owner, group and permissions.
+    /// that is replaced keeps its owner, group, permissions and access list.
     pub mode: u32,
 }
 
@@ -55,15 +61,36 @@ impl Contents<'_> {
             .mode(self.mode)
             .open(self.draft())?;
         if is_restricted && let Ok(old) = fs::metadata(&self.path) {
-            keep_readers(&draft, &old)?;
+            keep_readers(&draft, &old, access_list(&self.path)?)?;
         }
         fill(draft, self.bytes)
     }
 }
 
-fn keep_readers(draft: &File, old: &Metadata) -> io::Result<()> {
+fn access_list(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let mut list = vec![0; LIST_BYTES_MAX];
+    match rustix::fs::getxattr(path, ACCESS_LIST, &mut list[..]) {
+        Ok(length) => Ok(Some(list[..length].into())),
+        Err(Errno::NODATA | Errno::NOTSUP) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// It takes the place of any that the file has inherited from its folder.
+fn set_access_list(file: &File, list: Option<Vec<u8>>) -> io::Result<()> {
+    match list {
+        Some(list) => Ok(rustix::fs::fsetxattr(file, ACCESS_LIST, &list, XattrFlags::empty())?),
+        None => match rustix::fs::fremovexattr(file, ACCESS_LIST) {
+            Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+            removed => Ok(removed?),
+        },
+    }
+}
+
+fn keep_readers(draft: &File, old: &Metadata, list: Option<Vec<u8>>) -> io::Result<()> {
     match fchown(draft, Some(old.uid()), Some(old.gid())) {
-        Ok(()) => draft.set_permissions(old.permissions()),
+        // Beside a list, a mode's bits for the group are the most that the list's entries may do.
+        Ok(()) => set_access_list(draft, list).and_then(|()| draft.set_permissions(old.permissions())),
         // Only root can give a file away. Under another group, the old permissions would let others in.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
         Err(error) => Err(error),
@@ -109,6 +136,27 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What `setfacl -m u:4001:r` makes of the mode 0600: the owner, that user, the group, the mask and others.
+    fn list_with_a_reader() -> Vec<u8> {
+        let entries: [(u16, u16, u32); 5] = [(1, 6, !0), (2, 4, 4001), (4, 0, !0), (16, 4, !0), (32, 0, !0)];
+        let bytes = entries
+            .map(|(tag, may, id)| [&tag.to_le_bytes()[..], &may.to_le_bytes(), &id.to_le_bytes()].concat());
+        [&2u32.to_le_bytes()[..], &bytes.concat()].concat()
+    }
+
+    #[test]
+    fn a_restricted_file_keeps_its_access_list_and_inherits_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["listed.key", "plain.key"].map(|name| folder.path().join(name));
+        let write = || write_together(&paths.clone().map(|path| Contents { path, bytes: b"", mode: 0o600 }));
+        write().unwrap();
+        let (list, flags) = (list_with_a_reader(), XattrFlags::empty());
+        rustix::fs::setxattr(&paths[0], ACCESS_LIST, &list, flags).unwrap();
+        rustix::fs::setxattr(folder.path(), "system.posix_acl_default", &list, flags).unwrap();
+        write().unwrap();
+        assert_eq!(paths.map(|path| access_list(&path).unwrap()), [Some(list), None]);
+    }
 
     #[test]
     fn no_file_is_replaced_unless_all_can_be() {

@@ -9,12 +9,13 @@ use tessera_model::codec;
 use crate::{Edit, Map, Member, Removal};
 
 impl Map {
-    /// For someone who only watches. It has no removal secret and no member's token, and no hash from which one could
-    /// be worked out.
+    /// For someone who only watches. It has no hot key, no removal secret and no member's token, and no hash from which
+    /// one could be worked out.
     #[must_use]
     pub fn without_secrets(&self) -> Self {
         let mut map = self.clone();
         map.header.parent = 0;
+        map.header.extension.v10.iter_mut().for_each(|v10| v10.hot_keys = Default::default());
         for member in self.members() {
             map.edit(&Edit::PutMember(Member { token: 0, ..Member::clone(member) }.into()));
         }
@@ -64,6 +65,13 @@ mod tests {
             partners.map(|(more, others)| (sum.wrapping_add(*more), [&tokens[..], others].concat()))
         });
         pairs.collect()
+    }
+
+    #[test]
+    fn a_watcher_is_told_no_hot_key() {
+        let mut map = Map::found(ClusterId(1), Default::default(), vec![], vec![]);
+        map.set_gatherers(&tessera_model::Key::new("acct/merchant"), 2).unwrap();
+        assert_eq!((map.hot_keys().len(), map.without_secrets().hot_keys().len()), (1, 0));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tessera_api::limits::KEY_BYTES_MAX;
 use tessera_node::Handle;
 use tonic::{Code, Status};
 use tracing::{info, warn};
@@ -18,8 +19,10 @@ use crate::revocations::{REPAIR_PATIENCE, hear_from_peers};
 
 /// The target of the audit log's lines.
 pub const AUDIT: &str = "audit";
-/// An action or a reason may quote the caller's keys.
-const CHARACTERS_MAX: usize = 512;
+/// A reason may quote any caller's keys.
+const REASON_CHARACTERS_MAX: usize = 512;
+/// Enough for the longest key, with every byte escaped. Only an action that is then refused has more.
+const ACTION_CHARACTERS_MAX: usize = 5 * KEY_BYTES_MAX;
 /// An action that takes many calls is logged anew this often.
 const REPEATS_APART: Duration = Duration::from_secs(60);
 const REFUSALS_PER_MINUTE: u32 = 60;
@@ -53,7 +56,7 @@ pub struct Logged {
 
 impl Action {
     pub fn new(words: &str, calls: Calls, message: Bytes) -> Self {
-        Self { words: shorten(words), calls, message }
+        Self { words: words.chars().take(ACTION_CHARACTERS_MAX).collect(), calls, message }
     }
 
     fn continues(&self, logged: &Logged) -> bool {
@@ -124,5 +127,5 @@ pub fn log_refusal(caller: &Caller, action: Option<&str>, reason: &str, verdict:
 }
 
 fn shorten(text: &str) -> String {
-    text.chars().take(CHARACTERS_MAX).collect()
+    text.chars().take(REASON_CHARACTERS_MAX).collect()
 }

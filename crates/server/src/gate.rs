@@ -17,6 +17,10 @@ use crate::grpc::{Call, QUESTION_BYTES_MAX, Services, ask};
 use crate::store::Store;
 use crate::{gateway, health, snapshots};
 
+/// A decoded message can be fifty times as large, and nobody is charged for that. So only an admin's may be larger than
+/// this, which is enough to log what anyone else has tried.
+const DESCRIBED_DENIAL_BYTES_MAX: usize = 1 << 10;
+
 pub enum Rule {
     /// [`Caller::admit`](crate::Caller::admit) judges each request by its keys.
     Store,
@@ -124,6 +128,10 @@ impl Rule {
             Self::Action(calls, describe) => {
                 Box::pin(async {
                     let message = call.only_message().await?;
+                    let method = head.uri.path().rsplit('/').next().unwrap_or_default();
+                    if message.len() > DESCRIBED_DENIAL_BYTES_MAX {
+                        caller.may_administer(method, node)?;
+                    }
                     let words = describe(message.clone())
                         .unwrap_or_else(|_| format!("a malformed {}", head.uri.path()));
                     let action = Action::new(&words, calls, message.clone());

@@ -7,8 +7,6 @@ use tessera_model::Span;
 use tessera_node::{Handle, Purge};
 use tonic::Status;
 
-const LOGGED_BYTES_MAX: usize = 128;
-
 pub async fn round(node: &Handle, request: &pb::PurgeRequest) -> Result<pb::PurgeResponse, Status> {
     let span = Span::of_prefix(&request.prefix);
     if !Span::data().contains(&span.start) {
@@ -25,6 +23,5 @@ pub async fn round(node: &Handle, request: &pb::PurgeRequest) -> Result<pb::Purg
 
 /// For the audit log.
 pub fn describe(request: &pb::PurgeRequest) -> String {
-    let prefix = &request.prefix[..request.prefix.len().min(LOGGED_BYTES_MAX)];
-    format!("purge --prefix {}, round {}", prefix.escape_ascii(), 1 + u8::from(request.rewrite))
+    format!("purge --prefix {}, round {}", request.prefix.escape_ascii(), 1 + u8::from(request.rewrite))
 }

@@ -12,7 +12,7 @@ use tonic::Status;
 
 use super::archive::describe_url;
 
-/// A [`pb::LoadRequest`] without its ranges, which are far larger when decoded. Any caller can have one described.
+/// A [`pb::LoadRequest`] without its ranges, which are far larger when decoded. Each call of a restore is described.
 #[derive(Message)]
 struct Source {
     #[prost(string, tag = "1")]

@@ -9,7 +9,7 @@ use tessera_api::escape;
 use tessera_model::{Action, IdView, RequestView};
 use tracing::{info, warn};
 
-use super::{AUDIT, CHARACTERS_MAX, shorten};
+use super::AUDIT;
 use crate::Caller;
 use crate::ration::Rations;
 
@@ -31,7 +31,7 @@ pub fn log_write(caller: &Caller, name: &str, request: &RequestView) {
     };
     drop(rations);
     let IdView { home, uuid } = id;
-    let (home, uuid) = (shorten(&escape(home)), uuid::Uuid::from_bytes(uuid.0));
+    let (home, uuid) = (escape(home), uuid::Uuid::from_bytes(uuid.0));
     let (action, keys) = describe(request);
     let omitted = (omitted > 0).then_some(omitted);
     info!(target: AUDIT, who = caller.name(), from = %caller.address(), action, keys, home, %uuid, omitted, "write");
@@ -44,20 +44,17 @@ async fn log_omitted(who: String, name: String) {
     }
 }
 
-/// With the number of its writes, which shows whether the words are cut short.
+/// With the number of its writes.
 fn describe(request: &RequestView) -> (String, usize) {
-    let (mut words, writes) = (String::new(), || request.steps().iter().filter(|step| step.action.writes()));
-    for step in writes() {
+    let writes = request.steps().iter().filter(|step| step.action.writes()).map(|step| {
         let verb = match step.action {
             Action::Put(_) | Action::TimedPut(..) => "put",
             Action::Delete => "delete",
             Action::Append(_) => "append",
             _ => "add",
         };
-        words += &format!("{}{verb} {}", if words.is_empty() { "" } else { ", " }, escape(step.key));
-        if words.chars().count() >= CHARACTERS_MAX {
-            break;
-        }
-    }
-    (if words.is_empty() { "close its id".into() } else { shorten(&words) }, writes().count())
+        format!("{verb} {}", escape(step.key))
+    });
+    let writes = Vec::from_iter(writes);
+    (if writes.is_empty() { "close its id".into() } else { writes.join(", ") }, writes.len())
 }

@@ -66,6 +66,24 @@ async fn a_node_that_cannot_log_an_action_refuses_it_and_is_drained_through_anot
     assert!(!dev.run("status --json").succeeds().contains("unlogged"));
 }
 
+#[test]
+fn an_admins_lines_have_every_key_whole() {
+    let dev = Dev::start("--nodes 3 --ranges 1 --tls");
+    let keys = ["a", "b", "c"].map(|letter| letter.repeat(4000));
+    let adds = keys.each_ref().map(|key| format!("add {key} 1"));
+    dev.spawn(["txn"].into_iter().chain(adds.iter().map(String::as_str))).wait().succeeds();
+    dev.run(&format!("range split {}", keys[1])).succeeds();
+    dev.run(&format!("purge --prefix {}", keys[2])).succeeds();
+    for words in [
+        adds.map(|add| add.replace(" 1", "")).join(", "),
+        format!("split {}", keys[1]),
+        format!("prefix {}", keys[2]),
+    ] {
+        let is_logged = |name| dev.log(name).contains(&words);
+        eventually(&words[..10], || ["n1", "n2", "n3"].into_iter().any(is_logged).then_some(()));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_admins_writes_are_logged_without_values_and_a_flood_of_them_is_counted() {
     let dev = Dev::start("--nodes 3 --ranges 1 --tls -- --log-format json --log warn");
@@ -91,7 +109,19 @@ async fn an_admins_writes_are_logged_without_values_and_a_flood_of_them_is_count
     assert_eq!(lines_of("wallet (read-write)"), [Value::Null; 0]);
 
     dev.certify("admin bob");
-    let (tls, began) = (Tls::load(dev.certs("bob")).unwrap(), Instant::now());
+    let began = Instant::now();
+    delete_1500_times(&dev, "bob").await;
+    let written = eventually("every write has a line, or is counted in one", || {
+        let lines = lines_of("bob (admin)");
+        let written = lines.iter().filter(|line| line["message"] == "write").count() as u64;
+        (written + lines.iter().filter_map(|line| line["omitted"].as_u64()).sum::<u64>() == 1500)
+            .then_some(written)
+    });
+    assert!((1000..=1000 * (1 + began.elapsed().as_secs() / 60)).contains(&written), "{written}");
+}
+
+async fn delete_1500_times(dev: &Dev, admin: &str) {
+    let tls = Tls::load(dev.certs(admin)).unwrap();
     let mut store = StoreClient::new(tessera_client::channel(&dev.address(), Some(&tls)).unwrap());
     for _ in 0..1500 {
         let id = pb::RequestId { home_key: "k".into(), uuid: Uuid::now_v7().as_bytes().to_vec().into() };
@@ -101,11 +131,15 @@ async fn an_admins_writes_are_logged_without_values_and_a_flood_of_them_is_count
             .transact(pb::TransactRequest { id: Some(id), guards: vec![], operations: vec![delete] })
             .await;
     }
-    let written = eventually("every write has a line, or is counted in one", || {
-        let lines = lines_of("bob (admin)");
-        let written = lines.iter().filter(|line| line["message"] == "write").count() as u64;
-        (written + lines.iter().filter_map(|line| line["omitted"].as_u64()).sum::<u64>() == 1500)
-            .then_some(written)
-    });
-    assert!((1000..=1000 * (1 + began.elapsed().as_secs() / 60)).contains(&written), "{written}");
+}
+
+/// An open bug.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "some writes were only counted"]
+async fn a_flood_of_writes_hides_none() {
+    let dev = Dev::start("--nodes 3 --ranges 1 --tls -- --log-format json");
+    delete_1500_times(&dev, "admin").await;
+    let lines = || dev.log("n1").matches("delete k").count();
+    eventually("all are told of", || (lines() == 1500 || dev.log("n1").contains("omitted")).then_some(()));
+    assert_eq!(lines(), 1500, "some writes were only counted");
 }

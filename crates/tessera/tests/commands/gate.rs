@@ -1,6 +1,7 @@
 //! Makes every call of `admin.proto` in every role. A call that is not listed here must be an admin's, and audited.
 
 use futures_util::stream;
+use prost::Message;
 use rustix::process::Signal;
 use serde_json::Value;
 use tessera_api::pb;
@@ -10,6 +11,7 @@ use tonic::codegen::http;
 use tonic::transport::Channel;
 use tower::ServiceExt;
 
+use crate::attacks::Target;
 use crate::harness::{Dev, Process, eventually, free_ports, strings, tessera};
 
 const HOLDERS: [&str; 5] = ["n2", "oncall", "wallet", "reader", "feed1"];
@@ -63,10 +65,15 @@ fn channel(dev: &Dev, holder: &str) -> Channel {
     tessera_client::channel(&dev.address(), Some(&Tls::load(dev.certs(holder)).unwrap())).unwrap()
 }
 
-/// Sends an empty message. A failure comes in the headers.
+/// Sends an empty message.
 async fn code_of(channel: &Channel, path: &str) -> Code {
+    code_for(channel, path, vec![0; 5]).await
+}
+
+/// A failure comes in the headers.
+async fn code_for(channel: &Channel, path: &str, message: Vec<u8>) -> Code {
     let request = http::Request::post(path).header("content-type", "application/grpc");
-    let request = request.body(tonic::body::Body::new("\0".repeat(5))).unwrap();
+    let request = request.body(tonic::body::Body::new(String::from_utf8(message).unwrap())).unwrap();
     let response = channel.clone().oneshot(request).await.unwrap();
     tonic::Status::from_header_map(response.headers()).map_or(Code::Ok, |status| status.code())
 }
@@ -91,6 +98,21 @@ async fn each_call_is_denied_to_other_roles_and_each_denial_is_logged() {
             (messages_about(holder, &dev.log("n1")) == denials).then_some(())
         });
     }
+}
+
+/// An empty row takes two bytes on the wire, and a hundred once it is decoded.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_denied_call_is_not_decoded() {
+    const BYTES: usize = 16 << 20;
+    let dev = start();
+    let row = pb::MendRequest { rows: vec![Default::default()], ..Default::default() }.encode_to_vec();
+    let message = [&[0][..], &(BYTES as u32).to_be_bytes(), &row.repeat(BYTES / row.len())].concat();
+    let node = Target::new(dev.node("n1"), None);
+    let before = node.mebibytes("VmHWM");
+    let code = code_for(&channel(&dev, "reader"), "/tessera.v1.Admin/Mend", message).await;
+    assert_eq!(code, Code::PermissionDenied);
+    assert!(node.mebibytes("VmHWM") < before + 200, "{} MiB after {before}", node.mebibytes("VmHWM"));
+    dev.wait_for_log("n1", r#""action":"Mend""#);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,20 @@
+# The audit log leaves out keys of an admin's write
+
+Status: fixed in part.
+
+**Who found it.** An independent, model-run test of a month's end under TLS, on `ec2cf762`.
+
+**How it showed.** An admin credited 40 accounts in one transaction, and the log named ten.
+
+**Cause.** One limit of 512 characters served both the reasons of denials, which any caller can cause, and the words of admins' actions.
+It also cut the key of a split, and a limit of 128 bytes cut the prefix of a purge.
+
+**Fix.** A write's line has all its keys and its whole home key. An action's line has room for the longest key. Reasons keep their limit.
+
+**Cost.** A line can be as large as its request's keys.
+
+**What stays open.** Beyond 1,000 writes a minute for one name and node, writes are only counted, so an admin can hide one behind a flood.
+Two cures were weighed and not built. Refusing the further writes would stop every program that uses an admin's certificate, `tessera bench`
+among them. Logging them all would write about 30 MB a second at the peak, and journald drops lines long before that. The feed has every write.
+
+**Test.** `audit::an_admins_lines_have_every_key_whole`.

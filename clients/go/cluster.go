@@ -77,7 +77,7 @@ func (c *cluster) adopt(told *pb.RoutingResponse) {
 	defer c.mu.Unlock()
 	old := c.links
 	c.links = map[linkName]*link{}
-	c.routing.Store(newRouting(told, c.seeds, func(name linkName) *link {
+	c.routing.Store(newRouting(told, c.region, c.seeds, func(name linkName) *link {
 		if known := old[name]; known != nil {
 			c.links[name] = known
 			delete(old, name)

@@ -32,6 +32,8 @@ type routing struct {
 	replicas [][]*link
 	// One that the certificate covers.
 	ownPrefix string
+	// The ranges whose first replica is outside the client's region, if it has one.
+	isFar map[int]bool
 }
 
 func clusterOf(told *pb.RoutingResponse) string { return fmt.Sprintf("%016x", told.Cluster) }
@@ -44,8 +46,8 @@ func isUsable(told *pb.RoutingResponse) bool {
 }
 
 // newRouting takes a usable map, or nil if there is none yet.
-func newRouting(told *pb.RoutingResponse, seeds []string, linkTo func(linkName) *link) *routing {
-	r, sharers := &routing{epoch: told.GetEpoch(), ownPrefix: string(told.GetOwnPrefix())}, map[string]int{}
+func newRouting(told *pb.RoutingResponse, region string, seeds []string, linkTo func(linkName) *link) *routing {
+	r, sharers := &routing{epoch: told.GetEpoch(), ownPrefix: string(told.GetOwnPrefix()), isFar: map[int]bool{}}, map[string]int{}
 	for _, node := range told.GetNodes() {
 		r.nodes = append(r.nodes, linkTo(linkName{node.ClientAddress, sharers[node.ClientAddress] % linksPerBalancer}))
 		sharers[node.ClientAddress]++
@@ -68,6 +70,10 @@ func newRouting(told *pb.RoutingResponse, seeds []string, linkTo func(linkName) 
 			first := route.Id % uint64(len(links))
 			links = slices.Concat(links[first:], links[:first])
 		}
+		if len(links) > 0 {
+			first := told.Nodes[route.Replicas[0]]
+			r.isFar[len(r.starts)] = !slices.Contains([]string{"", first.Region, first.Zone}, region)
+		}
 		r.starts, r.replicas = append(r.starts, string(route.Start)), append(r.replicas, links)
 	}
 	return r
@@ -84,14 +90,15 @@ func (r *routing) rangeOf(key string) int {
 }
 
 // coordinatorOfPair returns the node at which all clients' writes to these two ranges meet, whichever is their home,
-// and so share attempts. The keys must be in order. It returns nil if they are in one range.
+// and so share attempts. The keys must be in order. It returns nil if they are in one range, or that node is in
+// another region.
 func (r *routing) coordinatorOfPair(ends [2]string) *link {
 	if len(r.starts) > pairedRangesMax {
 		return nil
 	}
 	low, high := r.rangeOf(ends[0]), r.rangeOf(ends[1])
 	chosen := [2]int{low, high}[(low+high)%2]
-	if low == high || len(r.replicas[chosen]) == 0 {
+	if low == high || len(r.replicas[chosen]) == 0 || r.isFar[chosen] {
 		return nil
 	}
 	return r.replicas[chosen][0]

@@ -90,7 +90,7 @@ impl Cluster {
             _ = self.region.set(nearest.region.clone());
             response = self.ask_for_map(Some(nearest.client_address.as_str().into())).await?;
         }
-        if let Some(routing) = Routing::new(response)
+        if let Some(routing) = Routing::new(response, self.region.get().map_or("", String::as_str))
             && self.id().is_none_or(|id| id == routing.cluster)
         {
             self.routing.send_if_modified(|known| {

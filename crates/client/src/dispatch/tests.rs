@@ -75,7 +75,7 @@ struct World {
 
 impl World {
     fn new(conducts: [Conduct; 3]) -> Self {
-        let routing = Arc::new(Routing::new(crate::routing::tests::response(3, 2)).unwrap());
+        let routing = Arc::new(Routing::new(crate::routing::tests::response(3, 2), "").unwrap());
         let nodes = routing.ranges[1].replicas.iter().zip(conducts);
         let nodes = nodes.map(|(&node, conduct)| Node {
             link: LinkId(node as u32),
@@ -483,7 +483,7 @@ fn an_overload_breaks_no_connection_to_a_balancer() {
 
 #[test]
 fn probes_keep_to_the_prefixes_of_the_certificate() {
-    let routing = Arc::new(Routing::new(crate::routing::tests::response(9, 9)).unwrap());
+    let routing = Arc::new(Routing::new(crate::routing::tests::response(9, 9), "").unwrap());
     let links = Links::new(&[], routing.clone(), Instant::now());
     for prefix in ["000", "0003/wallet", "z"] {
         for (link, number) in links.all.iter().flat_map(|link| (0..4).map(move |number| (link, number))) {

@@ -71,7 +71,7 @@ final class Cluster {
     timeout = options.timeout;
     id = options.cluster;
     region = options.region;
-    routing = new Routing(RoutingResponse.getDefaultInstance(), seeds, this::linkTo);
+    routing = new Routing(RoutingResponse.getDefaultInstance(), region, seeds, this::linkTo);
   }
 
   static Cluster connect(List<String> seeds, Options options, Dialer.Resolver resolver) {
@@ -216,7 +216,7 @@ final class Cluster {
   /** If the map has landmarks, it goes on to get the order for the region of the nearest. */
   private CompletableFuture<Void> adopt(RoutingResponse told) {
     named.clear();
-    routing = new Routing(told, seeds, this::linkTo);
+    routing = new Routing(told, region, seeds, this::linkTo);
     watch();
     if (told.getLandmarksCount() == 0 || !region.isEmpty()) {
       return CompletableFuture.completedFuture(null);

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,8 +48,15 @@ final class Routing {
   /** For each range, in the order in which to ask them. */
   private final List<List<Link>> replicas = new ArrayList<>();
 
+  /** The ranges whose first replica is outside the client's region, if it has one. */
+  private final BitSet far = new BitSet();
+
   /** Takes a usable map, or an empty one if there is none yet. */
-  Routing(RoutingResponse told, List<String> addresses, Function<LinkName, Link> linkTo) {
+  Routing(
+      RoutingResponse told,
+      String region,
+      List<String> addresses,
+      Function<LinkName, Link> linkTo) {
     epoch = told.getEpoch();
     ownPrefix = told.getOwnPrefix();
     Multiset<String> sharers = HashMultiset.create();
@@ -76,6 +84,10 @@ final class Routing {
         // An older node lists them by age, and the oldest would get all the work.
         Collections.rotate(links, -(int) (route.getId() % Math.max(1, links.size())));
       }
+      if (!links.isEmpty()) {
+        NodeRoute first = told.getNodes(route.getReplicas(0));
+        far.set(replicas.size(), !List.of("", first.getRegion(), first.getZone()).contains(region));
+      }
       replicas.add(links);
     }
   }
@@ -96,7 +108,7 @@ final class Routing {
   /**
    * Returns the node at which all clients' writes to two ranges meet, whichever is their home, and
    * so share attempts. Takes two keys in order, or none. Returns null unless they are in two
-   * ranges.
+   * ranges, and that node is in the client's region.
    */
   Link coordinatorOfPair(List<ByteString> ends) {
     if (ends.isEmpty() || starts.size() > PAIRED_RANGES_MAX) {
@@ -104,7 +116,8 @@ final class Routing {
     }
     int low = rangeOf(ends.get(0));
     int high = rangeOf(ends.get(1));
-    List<Link> links = low == high ? List.of() : replicas.get((low + high) % 2 == 0 ? low : high);
+    int chosen = (low + high) % 2 == 0 ? low : high;
+    List<Link> links = low == high || far.get(chosen) ? List.of() : replicas.get(chosen);
     return links.isEmpty() ? null : links.get(0);
   }
 

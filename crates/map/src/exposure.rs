@@ -37,6 +37,10 @@ impl<'a> Site<'a> {
             Self::Node(name) => profile.name == name,
         }
     }
+
+    fn may_have(self, profile: &Profile) -> bool {
+        if let Self::Zone(name) = self { profile.may_be_in_zone(name) } else { self.has(profile) }
+    }
 }
 
 impl fmt::Display for Site<'_> {
@@ -66,7 +70,10 @@ impl Map {
         let mut sites = Vec::from_iter(holders.flat_map(|member| Site::around(&member.profile)));
         sites.sort_unstable();
         sites.dedup();
-        sites.retain(|&site| !matches!(site, Site::Node(_)) && !self.outlasts(range, &[site], |_| true));
+        sites.retain(|&site| {
+            let is_outside = |node| self.member(node).is_some_and(|it| !site.may_have(&it.profile));
+            !matches!(site, Site::Node(_)) && !self.outlasts(range, &[], is_outside)
+        });
         sites
     }
 
@@ -79,7 +86,7 @@ impl Map {
                 .into_iter()
                 .for_each(|site| exposure.entry(site).or_default().push(range.id));
         }
-        exposure.retain(|site, _| !self.members().all(|member| site.has(&member.profile)));
+        exposure.retain(|site, _| !self.members().all(|member| site.may_have(&member.profile)));
         exposure
     }
 }

@@ -26,6 +26,18 @@ impl Profile {
         Some(self.zone.split_once('/')?.0)
     }
 
+    /// Its zone without the region.
+    pub(crate) fn plain_zone(&self) -> &str {
+        self.zone.split_once('/').map_or(&self.zone, |(_, zone)| zone)
+    }
+
+    /// A cluster is given regions node by node, and meanwhile `1a` may be the same zone as `eu/1a`.
+    pub fn may_be_in_zone(&self, zone: &str) -> bool {
+        self.zone == zone
+            || self.plain_zone() == zone
+            || zone.split_once('/').is_some_and(|(_, it)| it == self.zone)
+    }
+
     pub fn labels(&self) -> Labels {
         Labels { zone: self.zone.clone(), http_address: self.http_address.clone() }
     }

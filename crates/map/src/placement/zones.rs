@@ -17,11 +17,20 @@ type Rate = (usize, usize);
 pub(super) struct Place {
     pub region: Option<Region>,
     pub zone: Zone,
+    /// Numbers the zone's label without its region.
+    plain_label: usize,
+    is_plain: bool,
 }
 
 impl Place {
     pub fn shares_region(self, other: Self) -> bool {
         self.region.is_some() && self.region == other.region
+    }
+
+    /// As [`Profile::may_be_in_zone`].
+    fn may_share_zone(self, other: Self) -> bool {
+        self.zone == other.zone
+            || (self.plain_label == other.plain_label && (self.is_plain || other.is_plain))
     }
 }
 
@@ -40,7 +49,7 @@ impl Shape {
     /// How much one more replica in this place would crowd a range that has the others. Zero if it fits.
     pub fn crowding_by(self, place: Place, others: &[Place]) -> usize {
         let in_region = others.iter().filter(|other| other.shares_region(place)).count();
-        let in_zone = others.iter().filter(|other| other.zone == place.zone).count();
+        let in_zone = others.iter().filter(|other| other.may_share_zone(place)).count();
         Self::REGION_WEIGHT * usize::from(in_region >= self.per_region)
             + usize::from(in_zone >= self.per_zone)
     }
@@ -55,6 +64,7 @@ pub(super) struct Zones<'a> {
     heeds_regions: bool,
     places: BTreeMap<&'a str, Place>,
     region_numbers: BTreeMap<&'a str, Region>,
+    plain_labels: BTreeMap<&'a str, usize>,
     /// The zones of each region.
     regions: Vec<Vec<Zone>>,
     /// Those that are in none.
@@ -72,8 +82,16 @@ pub(super) struct Share {
 
 impl<'a> Zones<'a> {
     pub fn new(heeds_regions: bool) -> Self {
-        let (places, region_numbers) = Default::default();
-        Self { heeds_regions, places, region_numbers, regions: vec![], loose: vec![], sizes: vec![] }
+        let (places, region_numbers, plain_labels) = Default::default();
+        Self {
+            heeds_regions,
+            places,
+            region_numbers,
+            plain_labels,
+            regions: vec![],
+            loose: vec![],
+            sizes: vec![],
+        }
     }
 
     /// Notes one node.
@@ -84,7 +102,8 @@ impl<'a> Zones<'a> {
             self.regions.resize(self.region_numbers.len(), vec![]);
             region.map_or(&mut self.loose, |region| &mut self.regions[region]).push(zone);
             self.sizes.push(0);
-            Place { region, zone }
+            let plain_label = *self.plain_labels.entry(profile.plain_zone()).or_insert(zone);
+            Place { region, zone, plain_label, is_plain: profile.region().is_none() }
         });
         self.sizes[place.zone] += usize::from(takes_ranges);
         place

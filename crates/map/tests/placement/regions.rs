@@ -150,6 +150,30 @@ fn a_cluster_that_is_given_regions_node_by_node_gets_there_and_piles_nothing_on_
 }
 
 #[test]
+fn a_zone_stays_one_while_only_some_of_its_nodes_have_a_region() {
+    const ZONES: [&str; 6] = ["a", "b", "c", "a", "b", "c"];
+    for relabelled in 1..=ZONES.len() {
+        let mut cluster = Cluster::found_in(&ZONES, 12, 3);
+        for (node, zone) in (1..).zip(&ZONES[..relabelled]) {
+            relabel(&mut cluster, node, &format!("eu/{zone}"));
+        }
+        cluster.make(Change::Drain(NodeId(6)));
+        cluster.settle();
+        for range in cluster.map.ranges() {
+            let zones = BTreeSet::from_iter(range.replicas().iter().map(|node| ZONES[node.0 as usize - 1]));
+            assert_eq!(zones.len(), 3, "after n{relabelled}: {range:?}");
+        }
+    }
+}
+
+#[test]
+fn a_majority_in_a_zone_is_seen_under_both_its_labels() {
+    let mut cluster = Cluster::found_in(&["a", "a", "b"], 1, 3);
+    relabel(&mut cluster, 1, "eu/a");
+    assert_eq!(exposed(&cluster), [Site::Zone("a"), Site::Zone("eu/a")]);
+}
+
+#[test]
 fn regions_count_only_from_the_end_of_the_upgrade() {
     let mut cluster = Cluster::found(9, 9, 60, 3);
     cluster.map = cluster.map.beginning_at(ClusterVersion::V9);

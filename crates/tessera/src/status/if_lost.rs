@@ -89,10 +89,9 @@ fn sites_named<'a>(map: &'a Map, names: &[String]) -> Result<Vec<Site<'a>>> {
 /// The further zones that may be part of these sites while a cluster is given regions node by node: `1a` may be in any
 /// region, and may be the same zone as `eu/1a`.
 fn possible_parts<'a>(map: &'a Map, sites: &[Site]) -> BTreeSet<Site<'a>> {
-    let is_relabelled = |plain: &str, zone: &str| zone.split_once('/').is_some_and(|(_, it)| it == plain);
     let may_have = |site: &Site, profile: &Profile| match *site {
         Site::Region(_) => profile.region().is_none(),
-        Site::Zone(zone) => is_relabelled(zone, &profile.zone) || is_relabelled(&profile.zone, zone),
+        Site::Zone(zone) => profile.may_be_in_zone(zone),
         Site::Node(_) => false,
     };
     let others = map.members().map(|it| &it.profile).filter(|it| !sites.iter().any(|site| site.has(it)));

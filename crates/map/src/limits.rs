@@ -100,6 +100,14 @@ impl Map {
         self.header.extension.v10.as_ref().map(|v10| v10.auto_limits).unwrap_or_default()
     }
 
+    /// The first map of a cluster that takes these over from another, if its version has them.
+    #[must_use]
+    pub fn with_auto_limits(mut self, auto: AutoLimits) -> Self {
+        assert_eq!(self.epoch(), tessera_model::Epoch(1), "a later map changes only by a new epoch");
+        self.header.extension.v10.iter_mut().for_each(|v10| v10.auto_limits = auto);
+        self
+    }
+
     /// It takes time in proportion to the number of members. A node that is down counts, since it may well return.
     pub fn limits(&self) -> Limits {
         let (autopilot, auto, total) = (self.settings().autopilot, self.auto_limits(), self.census.total);

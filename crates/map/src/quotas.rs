@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_model::Epoch;
 
 use crate::{Map, Refusal};
 
@@ -34,6 +35,16 @@ impl Map {
     pub fn quotas(&self) -> impl Iterator<Item = (&str, Quota)> {
         let all = self.header.extension.v10.iter().flat_map(|v10| v10.quotas.0.iter());
         all.map(|(caller, &quota)| (caller.as_str(), quota))
+    }
+
+    /// The first map of a cluster that takes these over from another, if its version has them.
+    #[must_use]
+    pub fn with_quotas(mut self, quotas: BTreeMap<String, Quota>) -> Self {
+        assert_eq!(self.epoch(), Epoch(1), "a later map changes only by a new epoch");
+        if let Some(v10) = &mut self.header.extension.v10 {
+            v10.quotas = Quotas(quotas.into());
+        }
+        self
     }
 
     /// A quota without a limit removes the caller's.

@@ -188,6 +188,7 @@ impl<'a> Shipping<'a> {
         link.spawn("ship-slices", move |link| slices::ship(link, ordered, receipts))?;
         link.spawn("ship-joined", move |link| slices::join(link, received))?;
         link.spawn("ship-parked", parking::keep_short)?;
+        link.spawn("ship-settings", settings::keep_stored)?;
         link.spawn("ship-owed", owed::keep_noted)?;
         link.spawn("ship-doubted", doubted::keep)?;
         link.spawn("ship-audit", audit::keep)?;

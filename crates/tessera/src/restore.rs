@@ -142,8 +142,8 @@ impl Restore {
     /// Where ranges begin, on so many nodes. Empty if the archive suggests nothing.
     pub async fn boundaries(&self, nodes: usize, settings: &Settings) -> Result<BTreeSet<Key>> {
         let (at, autopilot) = (self.at, &settings.autopilot);
-        let range_bytes_max =
-            if AutoLimits::of(autopilot).bytes { AutoLimits::BYTES_MAX } else { autopilot.range_max.bytes };
+        let auto = self.inherited().map_or(AutoLimits::of(autopilot), ArchivedSettings::auto_limits);
+        let range_bytes_max = if auto.bytes { AutoLimits::BYTES_MAX } else { autopilot.range_max.bytes };
         note(format_args!("restoring at {}", time::with_age(at)));
         self.read(move |archive| {
             Ok(ranges::boundaries(archive.sizes(at)?, archive.range_starts(at)?, nodes, range_bytes_max))
@@ -191,8 +191,18 @@ impl Restore {
         let layout = draft(founders)?;
         let (removals, revoked) = (self.removals(&layout)?, self.revoked(&layout)?);
         let cut = load::load(self, &layout, founders, patience).await?;
-        let verifies = self.inherited().map_or(layout.verifies_all_writes(), |it| it.verify_all_writes);
-        Ok(draft(founders)?.restoring(cut, removals).revoking(revoked).verifying_all_writes(verifies))
+        let map = draft(founders)?.restoring(cut, removals).revoking(revoked);
+        let Some(archived) = self.inherited() else { return Ok(map) };
+        if !archived.quotas.is_empty() && !map.version().has_quotas() {
+            note(format_args!(
+                "warning: cluster version {} has no quotas, so the archive's are left out",
+                map.version()
+            ));
+        }
+        Ok(map
+            .verifying_all_writes(archived.verify_all_writes)
+            .with_quotas(archived.quotas.clone())
+            .with_auto_limits(archived.auto_limits()))
     }
 
     async fn plan(&self, spans: Vec<Span>) -> Result<(Restored, Vec<Planned>)> {

@@ -2,17 +2,21 @@
 //!
 //! The removed node may have given that one a false map, under which it would ship false slices.
 
+use std::collections::BTreeMap;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tessera_archive::{Archive, Import, NoteKind};
-use tessera_map::{Boundary, Map, Revoked, Settings};
+use tessera_map::{AutoLimits, Boundary, Map, Quota, Revoked, Settings};
 use tessera_model::Epoch;
 
-use super::ShippingError;
+use super::{Link, ShippingError};
 
 /// A listing before each object would double a node's requests.
 const CHECKED_EVERY: Duration = Duration::from_secs(10);
+/// How soon a node notices that the map has other settings, or tries again to store them.
+const WAKE_EVERY: Duration = Duration::from_secs(1);
 /// A note's number is the count of removals, and below that the epoch.
 const EPOCH_BITS: u32 = 40;
 
@@ -27,6 +31,11 @@ pub struct ArchivedSettings {
     /// The boundaries between ranges that an operator has asked for. A `Key` cannot be read from JSON.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_starts: Vec<Vec<u8>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub quotas: BTreeMap<String, Quota>,
+    /// Unless the settings' numbers tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    auto_limits: Option<AutoLimits>,
     /// Unless it is that with which the archive was begun.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     tick_ms: Option<u32>,
@@ -45,6 +54,10 @@ impl ArchivedSettings {
             read => read?.and_then(|settings| settings.tick_ms),
         };
         Ok(tick_ms.map_or(archive.tick(), |ms| Duration::from_millis(ms.into())))
+    }
+
+    pub fn auto_limits(&self) -> AutoLimits {
+        self.auto_limits.unwrap_or_else(|| AutoLimits::of(&self.settings.autopilot))
     }
 
     /// Has an import from the cluster of this map keep them too.
@@ -110,6 +123,23 @@ impl SettingsNote {
     }
 }
 
+/// Stores each change of the settings. A revocation cannot wait for the next slice, since an outage may hold back all of those.
+pub(super) fn keep_stored(link: &Link) {
+    let (mut epoch, mut stored) = (Epoch::default(), None);
+    while link.line.lock().inbox.is_some() {
+        let map = link.map();
+        if epoch != map.epoch() {
+            let content = Some((map.archive().map(|it| it.destination.tick), encode(None, &map)));
+            let store = || SettingsNote::default().check(&link.access.open(&map, &link.destination())?, &map);
+            match if content == stored { Ok(()) } else { store() } {
+                Ok(()) => (epoch, stored) = (map.epoch(), content),
+                Err(error) => tracing::debug!(%error, "the archive has yet to get the newest settings"),
+            }
+        }
+        thread::sleep(WAKE_EVERY);
+    }
+}
+
 fn note_number(map: &Map) -> u64 {
     map.removals() << EPOCH_BITS | map.epoch().0
 }
@@ -127,6 +157,10 @@ fn encode(archive: Option<&Archive>, map: &Map) -> Vec<u8> {
         removed_names,
         revoked: map.revoked().clone(),
         kept_starts: kept.map(|range| range.span.start.to_vec()).collect(),
+        quotas: map.quotas().map(|(caller, quota)| (caller.into(), quota)).collect(),
+        auto_limits: Some(map.auto_limits()).filter(|&auto| {
+            map.version().has_wide_ranges() && auto != AutoLimits::of(&map.settings().autopilot)
+        }),
         tick_ms: tick.map(|tick| tick.as_millis() as u32),
     };
     serde_json::to_vec(&kept).expect("it has only names and numbers")

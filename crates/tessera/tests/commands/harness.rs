@@ -362,6 +362,15 @@ impl Dev {
         names.partition(|name| strings(&range["replicas"]).contains(&name.as_str()))
     }
 
+    /// Moves the range to these nodes.
+    pub fn place(&self, range: &Value, wanted: &[&str]) {
+        let holders = strings(&range["replicas"]);
+        let leavers = holders.iter().filter(|node| !wanted.contains(node));
+        for (from, to) in leavers.zip(wanted.iter().filter(|node| !holders.contains(node))) {
+            self.run(&format!("range move {} --from {from} --to {to}", range["id"])).succeeds();
+        }
+    }
+
     /// Expects a refusal that leaves the map as it was.
     #[track_caller]
     pub fn refuses(&self, line: &str, code: i32, reason: &str) {

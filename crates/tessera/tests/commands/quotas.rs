@@ -63,6 +63,21 @@ async fn a_quota_counts_the_rows_that_were_listed_binds_only_its_caller_and_outl
 }
 
 #[test]
+fn a_restore_keeps_the_quotas_and_the_limits_that_an_operator_has_set() {
+    let (old, folder) = (Dev::start("--nodes 3 --ranges 1"), tempfile::TempDir::new().unwrap());
+    let url = format!("file://{}/archive", folder.path().display());
+    old.run("quota set 10.0.0.9 --rows 100").succeeds();
+    old.run("settings --range-size 1GiB --range-load 10000").succeeds();
+    old.run(&format!("backup start --to {url}")).succeeds();
+    old.run("backup stop").succeeds();
+
+    let new = Dev::start(&format!("--nodes 3 --restore {url}"));
+    assert_eq!(new.run("quota show").succeeds(), old.run("quota show").succeeds());
+    let settings = new.json("settings");
+    assert_eq!([&settings["range_bytes_auto"], &settings["range_load_auto"]], [false; 2]);
+}
+
+#[test]
 fn a_quota_that_would_limit_nobody_is_refused() {
     let dev = Dev::start("--nodes 3 --ranges 1");
     dev.run("quota set reports --rows 5").fails(2, "must be an IP address");

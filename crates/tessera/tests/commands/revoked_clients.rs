@@ -12,8 +12,10 @@ use serde_json::json;
 use tempfile::TempDir;
 use tessera_api::pb;
 use tessera_api::pb::store_client::StoreClient;
+use tessera_archive::Archive;
 use tessera_client::feed::{Feed, Options};
 use tessera_client::{Error, Tls, Transaction};
+use tessera_node::ArchivedSettings;
 use tokio::time::timeout;
 
 use crate::access::{ask_over_tls, assert_denied, connect, dial};
@@ -164,6 +166,24 @@ async fn the_archive_tells_the_feed_s_server_and_a_restored_cluster() {
     let (_later_server, address) = serve(&line);
     assert_denied(follow("wallet", &address).next().await);
     assert_a_restore_refuses_alice_and_wallet(&dev, &folder);
+}
+
+#[test]
+fn the_archive_learns_of_a_revocation_while_no_slice_is_shipped() {
+    let (dev, folder) = (Dev::start("--nodes 6 --zones 1 --ranges 1 --tls"), TempDir::new().unwrap());
+    let (ranges, data) = (dev.ranges(), ["n4", "n5", "n6"]);
+    dev.place(&ranges[0], &data);
+    dev.place(&ranges[1], &["n1", "n2", "n3", "n4", "n5"]);
+    let url = format!("file://{}/archive", folder.path().display());
+    dev.run(&format!("backup start --to {url}")).succeeds();
+    data.into_iter().for_each(|node| dev.signal(node, Signal::KILL));
+    data.into_iter().for_each(|node| dev.wait_for_end(node));
+
+    dev.run("cert revoke wallet --force").succeeds();
+    let archive = Archive::open(&url, tessera_archive::Options::new(|_| true)).unwrap();
+    eventually("the archive has the name", || {
+        ArchivedSettings::read(&archive).unwrap()?.revoked.contains("wallet").then_some(())
+    });
 }
 
 #[test]

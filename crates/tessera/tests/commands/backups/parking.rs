@@ -10,11 +10,7 @@ fn a_log_that_is_held_back_is_parked_in_the_bucket_without_the_map_and_leaves_no
     let place = Place::bucket();
     let dev = Dev::start_with("--nodes 5 --zones 1 --ranges 2 -- --disk-quota 256MiB", &place.variables());
     for (range, wanted) in dev.ranges().iter().zip([["n1", "n2", "n3"], ["n1", "n4", "n5"]]) {
-        let holders = strings(&range["replicas"]);
-        let leavers = holders.iter().filter(|node| !wanted.contains(node));
-        for (from, to) in leavers.zip(wanted.iter().filter(|node| !holders.contains(node))) {
-            dev.run(&format!("range move {} --from {from} --to {to}", range["id"])).succeeds();
-        }
+        dev.place(range, &wanted);
     }
     dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
     ["n4", "n5"].into_iter().for_each(|node| dev.signal(node, Signal::STOP));

@@ -16,6 +16,7 @@ pub(crate) struct Proof {
     longest_key: usize,
     read: Option<ReadId>,
     has_begun: bool,
+    is_urgent: bool,
 }
 
 impl Proof {
@@ -27,12 +28,18 @@ impl Proof {
             longest_key: usize::MAX,
             read: None,
             has_begun: false,
+            is_urgent: false,
         }
     }
 
     /// Only of the keys with at most so many bytes. That spares a proof of balances the ledger rows between them.
     pub fn up_to(self, longest_key: usize) -> Self {
         Self { longest_key, ..self }
+    }
+
+    /// Its range may stand still until it has passed, so it gives way to nothing.
+    pub fn urgent(self) -> Self {
+        Self { is_urgent: true, ..self }
     }
 
     pub fn has_passed(&self) -> bool {
@@ -53,7 +60,11 @@ impl Proof {
         }
         let (id, spans) = (*self.read.insert(ReadId(context.random.u64(..))), self.rest.clone());
         // A range that is halted waits only for proofs of a few keys, which have one part.
-        let longest_wait = if self.has_begun { context.timing.longest_chore_wait() } else { Duration::ZERO };
+        let longest_wait = if self.has_begun && !self.is_urgent {
+            context.timing.longest_chore_wait()
+        } else {
+            Duration::ZERO
+        };
         context.read_in_turn(
             Chore::Proof,
             ReadWork::Prove { id, spans, longest_key: self.longest_key },

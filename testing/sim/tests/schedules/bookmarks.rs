@@ -287,6 +287,9 @@ fn a_copy_begins_anew_if_a_write_behind_its_bookmark_is_retired() {
 #[test]
 fn a_copy_does_not_go_on_from_a_source_that_has_less_than_its_bookmark() {
     let mut cluster = interrupted();
+    // Otherwise the write's answer would wait for a proof, for which 2 syncs it.
+    cluster.propose(OPERATOR, tessera_map::Change::VerifyAllWrites(false));
+    cluster.run_until(|cluster| !cluster.map().verifies_all_writes());
     cluster.destroy(1);
     cluster.start(2);
     let before = copied(&cluster);

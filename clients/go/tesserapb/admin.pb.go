@@ -1856,6 +1856,7 @@ type RangeReport struct {
 	Disputes      []*Dispute             `protobuf:"bytes,34,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	DisputedRows  []*DisputedRow         `protobuf:"bytes,35,rep,name=disputed_rows,json=disputedRows,proto3" json:"disputed_rows,omitempty"`
 	Convicted     bool                   `protobuf:"varint,36,opt,name=convicted,proto3" json:"convicted,omitempty"`
+	Unverified    bool                   `protobuf:"varint,37,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1978,13 @@ func (x *RangeReport) GetDisputedRows() []*DisputedRow {
 func (x *RangeReport) GetConvicted() bool {
 	if x != nil {
 		return x.Convicted
+	}
+	return false
+}
+
+func (x *RangeReport) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
 	}
 	return false
 }
@@ -4748,6 +4756,8 @@ type OverruleRequest struct {
 	//	*OverruleRequest_Reinstate
 	//	*OverruleRequest_TrustLife
 	//	*OverruleRequest_KeepRows
+	//	*OverruleRequest_MakeWay
+	//	*OverruleRequest_CallOffKeep
 	Ruling        isOverruleRequest_Ruling `protobuf_oneof:"ruling"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4853,6 +4863,24 @@ func (x *OverruleRequest) GetKeepRows() *KeptRows {
 	return nil
 }
 
+func (x *OverruleRequest) GetMakeWay() *Keeper {
+	if x != nil {
+		if x, ok := x.Ruling.(*OverruleRequest_MakeWay); ok {
+			return x.MakeWay
+		}
+	}
+	return nil
+}
+
+func (x *OverruleRequest) GetCallOffKeep() *Keeper {
+	if x != nil {
+		if x, ok := x.Ruling.(*OverruleRequest_CallOffKeep); ok {
+			return x.CallOffKeep
+		}
+	}
+	return nil
+}
+
 type isOverruleRequest_Ruling interface {
 	isOverruleRequest_Ruling()
 }
@@ -4885,6 +4913,14 @@ type OverruleRequest_KeepRows struct {
 	KeepRows *KeptRows `protobuf:"bytes,10,opt,name=keep_rows,json=keepRows,proto3,oneof"`
 }
 
+type OverruleRequest_MakeWay struct {
+	MakeWay *Keeper `protobuf:"bytes,11,opt,name=make_way,json=makeWay,proto3,oneof"`
+}
+
+type OverruleRequest_CallOffKeep struct {
+	CallOffKeep *Keeper `protobuf:"bytes,12,opt,name=call_off_keep,json=callOffKeep,proto3,oneof"`
+}
+
 func (*OverruleRequest_TrustDisk) isOverruleRequest_Ruling() {}
 
 func (*OverruleRequest_Resume) isOverruleRequest_Ruling() {}
@@ -4899,6 +4935,70 @@ func (*OverruleRequest_TrustLife) isOverruleRequest_Ruling() {}
 
 func (*OverruleRequest_KeepRows) isOverruleRequest_Ruling() {}
 
+func (*OverruleRequest_MakeWay) isOverruleRequest_Ruling() {}
+
+func (*OverruleRequest_CallOffKeep) isOverruleRequest_Ruling() {}
+
+type Keeper struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Range         uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	Force         bool                   `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keeper) Reset() {
+	*x = Keeper{}
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keeper) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keeper) ProtoMessage() {}
+
+func (x *Keeper) ProtoReflect() protoreflect.Message {
+	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
+func (*Keeper) Descriptor() ([]byte, []int) {
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *Keeper) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Keeper) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Keeper) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type KeptRows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4910,7 +5010,7 @@ type KeptRows struct {
 
 func (x *KeptRows) Reset() {
 	*x = KeptRows{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5022,7 @@ func (x *KeptRows) String() string {
 func (*KeptRows) ProtoMessage() {}
 
 func (x *KeptRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[62]
+	mi := &file_tessera_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5035,7 @@ func (x *KeptRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRows.ProtoReflect.Descriptor instead.
 func (*KeptRows) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *KeptRows) GetName() string {
@@ -4969,7 +5069,7 @@ type ReplicaId struct {
 
 func (x *ReplicaId) Reset() {
 	*x = ReplicaId{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5081,7 @@ func (x *ReplicaId) String() string {
 func (*ReplicaId) ProtoMessage() {}
 
 func (x *ReplicaId) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[63]
+	mi := &file_tessera_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4994,7 +5094,7 @@ func (x *ReplicaId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaId.ProtoReflect.Descriptor instead.
 func (*ReplicaId) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReplicaId) GetName() string {
@@ -5021,7 +5121,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5133,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[64]
+	mi := &file_tessera_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5146,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -5075,7 +5175,7 @@ type StoredRow struct {
 
 func (x *StoredRow) Reset() {
 	*x = StoredRow{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +5187,7 @@ func (x *StoredRow) String() string {
 func (*StoredRow) ProtoMessage() {}
 
 func (x *StoredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[65]
+	mi := &file_tessera_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5200,7 @@ func (x *StoredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRow.ProtoReflect.Descriptor instead.
 func (*StoredRow) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StoredRow) GetKey() []byte {
@@ -5140,7 +5240,7 @@ type FlawsRequest struct {
 
 func (x *FlawsRequest) Reset() {
 	*x = FlawsRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5152,7 +5252,7 @@ func (x *FlawsRequest) String() string {
 func (*FlawsRequest) ProtoMessage() {}
 
 func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[66]
+	mi := &file_tessera_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5165,7 +5265,7 @@ func (x *FlawsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlawsRequest.ProtoReflect.Descriptor instead.
 func (*FlawsRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FlawsRequest) GetReplica() *ReplicaId {
@@ -5187,7 +5287,7 @@ type FlawsResponse struct {
 
 func (x *FlawsResponse) Reset() {
 	*x = FlawsResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5299,7 @@ func (x *FlawsResponse) String() string {
 func (*FlawsResponse) ProtoMessage() {}
 
 func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[67]
+	mi := &file_tessera_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5312,7 @@ func (x *FlawsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlawsResponse.ProtoReflect.Descriptor instead.
 func (*FlawsResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FlawsResponse) GetBroken() []*KeySpan {
@@ -5254,7 +5354,7 @@ type ReadStoredRequest struct {
 
 func (x *ReadStoredRequest) Reset() {
 	*x = ReadStoredRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5366,7 @@ func (x *ReadStoredRequest) String() string {
 func (*ReadStoredRequest) ProtoMessage() {}
 
 func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[68]
+	mi := &file_tessera_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5379,7 @@ func (x *ReadStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredRequest.ProtoReflect.Descriptor instead.
 func (*ReadStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadStoredRequest) GetReplica() *ReplicaId {
@@ -5313,7 +5413,7 @@ type ReadStoredResponse struct {
 
 func (x *ReadStoredResponse) Reset() {
 	*x = ReadStoredResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5325,7 +5425,7 @@ func (x *ReadStoredResponse) String() string {
 func (*ReadStoredResponse) ProtoMessage() {}
 
 func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[69]
+	mi := &file_tessera_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5438,7 @@ func (x *ReadStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredResponse.ProtoReflect.Descriptor instead.
 func (*ReadStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadStoredResponse) GetRows() []*StoredRow {
@@ -5368,7 +5468,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5480,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[70]
+	mi := &file_tessera_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5493,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *MendRequest) GetReplica() *ReplicaId {
@@ -5441,7 +5541,7 @@ type MendResponse struct {
 
 func (x *MendResponse) Reset() {
 	*x = MendResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5553,7 @@ func (x *MendResponse) String() string {
 func (*MendResponse) ProtoMessage() {}
 
 func (x *MendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[71]
+	mi := &file_tessera_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5566,7 @@ func (x *MendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendResponse.ProtoReflect.Descriptor instead.
 func (*MendResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *MendResponse) GetSpans() []*KeySpan {
@@ -5494,7 +5594,7 @@ type TrustedLife struct {
 
 func (x *TrustedLife) Reset() {
 	*x = TrustedLife{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5506,7 +5606,7 @@ func (x *TrustedLife) String() string {
 func (*TrustedLife) ProtoMessage() {}
 
 func (x *TrustedLife) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[72]
+	mi := &file_tessera_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5519,7 +5619,7 @@ func (x *TrustedLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedLife.ProtoReflect.Descriptor instead.
 func (*TrustedLife) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *TrustedLife) GetName() string {
@@ -5553,7 +5653,7 @@ type SetAsideDisk struct {
 
 func (x *SetAsideDisk) Reset() {
 	*x = SetAsideDisk{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5565,7 +5665,7 @@ func (x *SetAsideDisk) String() string {
 func (*SetAsideDisk) ProtoMessage() {}
 
 func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[73]
+	mi := &file_tessera_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5578,7 +5678,7 @@ func (x *SetAsideDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideDisk.ProtoReflect.Descriptor instead.
 func (*SetAsideDisk) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SetAsideDisk) GetName() string {
@@ -5604,7 +5704,7 @@ type Orphans struct {
 
 func (x *Orphans) Reset() {
 	*x = Orphans{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5716,7 @@ func (x *Orphans) String() string {
 func (*Orphans) ProtoMessage() {}
 
 func (x *Orphans) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[74]
+	mi := &file_tessera_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5729,7 @@ func (x *Orphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphans.ProtoReflect.Descriptor instead.
 func (*Orphans) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Orphans) GetAttempts() []string {
@@ -5648,7 +5748,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5760,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[75]
+	mi := &file_tessera_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5773,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *OverruleResponse) GetUnchanged() bool {
@@ -5693,7 +5793,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5805,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[76]
+	mi := &file_tessera_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5818,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Finalize) GetVersion() uint32 {
@@ -5747,7 +5847,7 @@ type MoveRange struct {
 
 func (x *MoveRange) Reset() {
 	*x = MoveRange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5759,7 +5859,7 @@ func (x *MoveRange) String() string {
 func (*MoveRange) ProtoMessage() {}
 
 func (x *MoveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[77]
+	mi := &file_tessera_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +5872,7 @@ func (x *MoveRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRange.ProtoReflect.Descriptor instead.
 func (*MoveRange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *MoveRange) GetRange() uint64 {
@@ -5813,7 +5913,7 @@ type CancelMove struct {
 
 func (x *CancelMove) Reset() {
 	*x = CancelMove{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5825,7 +5925,7 @@ func (x *CancelMove) String() string {
 func (*CancelMove) ProtoMessage() {}
 
 func (x *CancelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[78]
+	mi := &file_tessera_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5838,7 +5938,7 @@ func (x *CancelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMove.ProtoReflect.Descriptor instead.
 func (*CancelMove) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CancelMove) GetRange() uint64 {
@@ -5865,7 +5965,7 @@ type MergeRanges struct {
 
 func (x *MergeRanges) Reset() {
 	*x = MergeRanges{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +5977,7 @@ func (x *MergeRanges) String() string {
 func (*MergeRanges) ProtoMessage() {}
 
 func (x *MergeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[79]
+	mi := &file_tessera_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5990,7 @@ func (x *MergeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRanges.ProtoReflect.Descriptor instead.
 func (*MergeRanges) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *MergeRanges) GetLeft() uint64 {
@@ -5928,7 +6028,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5940,7 +6040,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[80]
+	mi := &file_tessera_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5953,7 +6053,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SettingsChange) GetReplicas() uint32 {
@@ -6056,7 +6156,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6168,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[81]
+	mi := &file_tessera_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6181,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{81}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ChangeResponse) GetEpoch() uint64 {
@@ -6101,7 +6201,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6113,7 +6213,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[82]
+	mi := &file_tessera_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6126,7 +6226,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{82}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CompareRequest) GetStart() []byte {
@@ -6154,7 +6254,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6166,7 +6266,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[83]
+	mi := &file_tessera_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6179,7 +6279,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{83}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *CompareResponse) GetEnd() []byte {
@@ -6213,7 +6313,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6225,7 +6325,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[84]
+	mi := &file_tessera_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6238,7 +6338,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{84}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListOutcomesRequest) GetStart() []byte {
@@ -6265,7 +6365,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6277,7 +6377,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[85]
+	mi := &file_tessera_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6290,7 +6390,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{85}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListOutcomesResponse) GetEnd() []byte {
@@ -6318,7 +6418,7 @@ type ListedOutcome struct {
 
 func (x *ListedOutcome) Reset() {
 	*x = ListedOutcome{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[86]
+	mi := &file_tessera_v1_admin_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6430,7 @@ func (x *ListedOutcome) String() string {
 func (*ListedOutcome) ProtoMessage() {}
 
 func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[86]
+	mi := &file_tessera_v1_admin_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6443,7 @@ func (x *ListedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedOutcome.ProtoReflect.Descriptor instead.
 func (*ListedOutcome) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{86}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListedOutcome) GetHomeKey() []byte {
@@ -6377,7 +6477,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[87]
+	mi := &file_tessera_v1_admin_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6389,7 +6489,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[87]
+	mi := &file_tessera_v1_admin_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6402,7 +6502,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{87}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ProveRequest) GetStart() []byte {
@@ -6430,7 +6530,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[88]
+	mi := &file_tessera_v1_admin_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6442,7 +6542,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[88]
+	mi := &file_tessera_v1_admin_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6455,7 +6555,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{88}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ProveResponse) GetEnd() []byte {
@@ -6492,7 +6592,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[89]
+	mi := &file_tessera_v1_admin_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6504,7 +6604,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[89]
+	mi := &file_tessera_v1_admin_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6517,7 +6617,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{89}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ComparedReplica) GetNode() uint32 {
@@ -6565,7 +6665,7 @@ type StuckAttempt_Id struct {
 
 func (x *StuckAttempt_Id) Reset() {
 	*x = StuckAttempt_Id{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[93]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6677,7 @@ func (x *StuckAttempt_Id) String() string {
 func (*StuckAttempt_Id) ProtoMessage() {}
 
 func (x *StuckAttempt_Id) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[93]
+	mi := &file_tessera_v1_admin_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6617,7 +6717,7 @@ type RequestTrace_Span struct {
 
 func (x *RequestTrace_Span) Reset() {
 	*x = RequestTrace_Span{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[94]
+	mi := &file_tessera_v1_admin_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6629,7 +6729,7 @@ func (x *RequestTrace_Span) String() string {
 func (*RequestTrace_Span) ProtoMessage() {}
 
 func (x *RequestTrace_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[94]
+	mi := &file_tessera_v1_admin_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6670,7 +6770,7 @@ type RequestTrace_Attempt struct {
 
 func (x *RequestTrace_Attempt) Reset() {
 	*x = RequestTrace_Attempt{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[95]
+	mi := &file_tessera_v1_admin_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6682,7 +6782,7 @@ func (x *RequestTrace_Attempt) String() string {
 func (*RequestTrace_Attempt) ProtoMessage() {}
 
 func (x *RequestTrace_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[95]
+	mi := &file_tessera_v1_admin_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6731,7 +6831,7 @@ type RequestTrace_Event struct {
 
 func (x *RequestTrace_Event) Reset() {
 	*x = RequestTrace_Event{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[96]
+	mi := &file_tessera_v1_admin_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6743,7 +6843,7 @@ func (x *RequestTrace_Event) String() string {
 func (*RequestTrace_Event) ProtoMessage() {}
 
 func (x *RequestTrace_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[96]
+	mi := &file_tessera_v1_admin_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6797,7 +6897,7 @@ type ProveResponse_Stretch struct {
 
 func (x *ProveResponse_Stretch) Reset() {
 	*x = ProveResponse_Stretch{}
-	mi := &file_tessera_v1_admin_proto_msgTypes[97]
+	mi := &file_tessera_v1_admin_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6809,7 +6909,7 @@ func (x *ProveResponse_Stretch) String() string {
 func (*ProveResponse_Stretch) ProtoMessage() {}
 
 func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_tessera_v1_admin_proto_msgTypes[97]
+	mi := &file_tessera_v1_admin_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6822,7 +6922,7 @@ func (x *ProveResponse_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*ProveResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{88, 0}
+	return file_tessera_v1_admin_proto_rawDescGZIP(), []int{89, 0}
 }
 
 func (x *ProveResponse_Stretch) GetStart() []byte {
@@ -6986,7 +7086,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x06writer\x18\x03 \x01(\rR\x06writer\":\n" +
 	"\tQuietPeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xd3\x03\n" +
+	"\bquiet_ms\x18\x02 \x01(\x04R\aquietMs\"\xf3\x03\n" +
 	"\vRangeReport\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x123\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x15.tessera.v1.ConditionR\tcondition\x12\x18\n" +
@@ -7001,7 +7101,10 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"hasOrphans\x12/\n" +
 	"\bdisputes\x18\" \x03(\v2\x13.tessera.v1.DisputeR\bdisputes\x12<\n" +
 	"\rdisputed_rows\x18# \x03(\v2\x17.tessera.v1.DisputedRowR\fdisputedRows\x12\x1c\n" +
-	"\tconvicted\x18$ \x01(\bR\tconvicted\"Z\n" +
+	"\tconvicted\x18$ \x01(\bR\tconvicted\x12\x1e\n" +
+	"\n" +
+	"unverified\x18% \x01(\bR\n" +
+	"unverified\"Z\n" +
 	"\vDisputedRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x14\n" +
@@ -7219,7 +7322,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x0fConfirmResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1e\n" +
 	"\bmap_hash\x18\x02 \x01(\x06H\x00R\amapHash\x88\x01\x01B\v\n" +
-	"\t_map_hash\"\xdc\x02\n" +
+	"\t_map_hash\"\xc7\x03\n" +
 	"\x0fOverruleRequest\x12\x1f\n" +
 	"\n" +
 	"trust_disk\x18\x01 \x01(\tH\x00R\ttrustDisk\x12\x18\n" +
@@ -7231,8 +7334,14 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"trust_life\x18\x06 \x01(\v2\x17.tessera.v1.TrustedLifeH\x00R\ttrustLife\x123\n" +
 	"\tkeep_rows\x18\n" +
-	" \x01(\v2\x14.tessera.v1.KeptRowsH\x00R\bkeepRowsB\b\n" +
-	"\x06ruling\"J\n" +
+	" \x01(\v2\x14.tessera.v1.KeptRowsH\x00R\bkeepRows\x12/\n" +
+	"\bmake_way\x18\v \x01(\v2\x12.tessera.v1.KeeperH\x00R\amakeWay\x128\n" +
+	"\rcall_off_keep\x18\f \x01(\v2\x12.tessera.v1.KeeperH\x00R\vcallOffKeepB\b\n" +
+	"\x06ruling\"L\n" +
+	"\x06Keeper\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"J\n" +
 	"\bKeptRows\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x14\n" +
@@ -7448,7 +7557,7 @@ func file_tessera_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessera_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_tessera_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
 var file_tessera_v1_admin_proto_goTypes = []any{
 	(DisputeState)(0),             // 0: tessera.v1.DisputeState
 	(Condition)(0),                // 1: tessera.v1.Condition
@@ -7517,53 +7626,54 @@ var file_tessera_v1_admin_proto_goTypes = []any{
 	(*ConfirmRequest)(nil),        // 64: tessera.v1.ConfirmRequest
 	(*ConfirmResponse)(nil),       // 65: tessera.v1.ConfirmResponse
 	(*OverruleRequest)(nil),       // 66: tessera.v1.OverruleRequest
-	(*KeptRows)(nil),              // 67: tessera.v1.KeptRows
-	(*ReplicaId)(nil),             // 68: tessera.v1.ReplicaId
-	(*KeySpan)(nil),               // 69: tessera.v1.KeySpan
-	(*StoredRow)(nil),             // 70: tessera.v1.StoredRow
-	(*FlawsRequest)(nil),          // 71: tessera.v1.FlawsRequest
-	(*FlawsResponse)(nil),         // 72: tessera.v1.FlawsResponse
-	(*ReadStoredRequest)(nil),     // 73: tessera.v1.ReadStoredRequest
-	(*ReadStoredResponse)(nil),    // 74: tessera.v1.ReadStoredResponse
-	(*MendRequest)(nil),           // 75: tessera.v1.MendRequest
-	(*MendResponse)(nil),          // 76: tessera.v1.MendResponse
-	(*TrustedLife)(nil),           // 77: tessera.v1.TrustedLife
-	(*SetAsideDisk)(nil),          // 78: tessera.v1.SetAsideDisk
-	(*Orphans)(nil),               // 79: tessera.v1.Orphans
-	(*OverruleResponse)(nil),      // 80: tessera.v1.OverruleResponse
-	(*Finalize)(nil),              // 81: tessera.v1.Finalize
-	(*MoveRange)(nil),             // 82: tessera.v1.MoveRange
-	(*CancelMove)(nil),            // 83: tessera.v1.CancelMove
-	(*MergeRanges)(nil),           // 84: tessera.v1.MergeRanges
-	(*SettingsChange)(nil),        // 85: tessera.v1.SettingsChange
-	(*ChangeResponse)(nil),        // 86: tessera.v1.ChangeResponse
-	(*CompareRequest)(nil),        // 87: tessera.v1.CompareRequest
-	(*CompareResponse)(nil),       // 88: tessera.v1.CompareResponse
-	(*ListOutcomesRequest)(nil),   // 89: tessera.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),  // 90: tessera.v1.ListOutcomesResponse
-	(*ListedOutcome)(nil),         // 91: tessera.v1.ListedOutcome
-	(*ProveRequest)(nil),          // 92: tessera.v1.ProveRequest
-	(*ProveResponse)(nil),         // 93: tessera.v1.ProveResponse
-	(*ComparedReplica)(nil),       // 94: tessera.v1.ComparedReplica
-	nil,                           // 95: tessera.v1.ReportResponse.CountersEntry
-	nil,                           // 96: tessera.v1.ReportResponse.AnswersEntry
-	nil,                           // 97: tessera.v1.ReportResponse.WaitingEntry
-	(*StuckAttempt_Id)(nil),       // 98: tessera.v1.StuckAttempt.Id
-	(*RequestTrace_Span)(nil),     // 99: tessera.v1.RequestTrace.Span
-	(*RequestTrace_Attempt)(nil),  // 100: tessera.v1.RequestTrace.Attempt
-	(*RequestTrace_Event)(nil),    // 101: tessera.v1.RequestTrace.Event
-	(*ProveResponse_Stretch)(nil), // 102: tessera.v1.ProveResponse.Stretch
+	(*Keeper)(nil),                // 67: tessera.v1.Keeper
+	(*KeptRows)(nil),              // 68: tessera.v1.KeptRows
+	(*ReplicaId)(nil),             // 69: tessera.v1.ReplicaId
+	(*KeySpan)(nil),               // 70: tessera.v1.KeySpan
+	(*StoredRow)(nil),             // 71: tessera.v1.StoredRow
+	(*FlawsRequest)(nil),          // 72: tessera.v1.FlawsRequest
+	(*FlawsResponse)(nil),         // 73: tessera.v1.FlawsResponse
+	(*ReadStoredRequest)(nil),     // 74: tessera.v1.ReadStoredRequest
+	(*ReadStoredResponse)(nil),    // 75: tessera.v1.ReadStoredResponse
+	(*MendRequest)(nil),           // 76: tessera.v1.MendRequest
+	(*MendResponse)(nil),          // 77: tessera.v1.MendResponse
+	(*TrustedLife)(nil),           // 78: tessera.v1.TrustedLife
+	(*SetAsideDisk)(nil),          // 79: tessera.v1.SetAsideDisk
+	(*Orphans)(nil),               // 80: tessera.v1.Orphans
+	(*OverruleResponse)(nil),      // 81: tessera.v1.OverruleResponse
+	(*Finalize)(nil),              // 82: tessera.v1.Finalize
+	(*MoveRange)(nil),             // 83: tessera.v1.MoveRange
+	(*CancelMove)(nil),            // 84: tessera.v1.CancelMove
+	(*MergeRanges)(nil),           // 85: tessera.v1.MergeRanges
+	(*SettingsChange)(nil),        // 86: tessera.v1.SettingsChange
+	(*ChangeResponse)(nil),        // 87: tessera.v1.ChangeResponse
+	(*CompareRequest)(nil),        // 88: tessera.v1.CompareRequest
+	(*CompareResponse)(nil),       // 89: tessera.v1.CompareResponse
+	(*ListOutcomesRequest)(nil),   // 90: tessera.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),  // 91: tessera.v1.ListOutcomesResponse
+	(*ListedOutcome)(nil),         // 92: tessera.v1.ListedOutcome
+	(*ProveRequest)(nil),          // 93: tessera.v1.ProveRequest
+	(*ProveResponse)(nil),         // 94: tessera.v1.ProveResponse
+	(*ComparedReplica)(nil),       // 95: tessera.v1.ComparedReplica
+	nil,                           // 96: tessera.v1.ReportResponse.CountersEntry
+	nil,                           // 97: tessera.v1.ReportResponse.AnswersEntry
+	nil,                           // 98: tessera.v1.ReportResponse.WaitingEntry
+	(*StuckAttempt_Id)(nil),       // 99: tessera.v1.StuckAttempt.Id
+	(*RequestTrace_Span)(nil),     // 100: tessera.v1.RequestTrace.Span
+	(*RequestTrace_Attempt)(nil),  // 101: tessera.v1.RequestTrace.Attempt
+	(*RequestTrace_Event)(nil),    // 102: tessera.v1.RequestTrace.Event
+	(*ProveResponse_Stretch)(nil), // 103: tessera.v1.ProveResponse.Stretch
 }
 var file_tessera_v1_admin_proto_depIdxs = []int32{
 	7,   // 0: tessera.v1.IdentifyResponse.profile:type_name -> tessera.v1.Profile
 	14,  // 1: tessera.v1.RoutingResponse.nodes:type_name -> tessera.v1.NodeRoute
 	15,  // 2: tessera.v1.RoutingResponse.ranges:type_name -> tessera.v1.RangeRoute
-	95,  // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
+	96,  // 3: tessera.v1.ReportResponse.counters:type_name -> tessera.v1.ReportResponse.CountersEntry
 	24,  // 4: tessera.v1.ReportResponse.quiet:type_name -> tessera.v1.QuietPeer
 	25,  // 5: tessera.v1.ReportResponse.ranges:type_name -> tessera.v1.RangeReport
-	96,  // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
+	97,  // 6: tessera.v1.ReportResponse.answers:type_name -> tessera.v1.ReportResponse.AnswersEntry
 	21,  // 7: tessera.v1.ReportResponse.archive:type_name -> tessera.v1.ArchiveReport
-	97,  // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
+	98,  // 8: tessera.v1.ReportResponse.waiting:type_name -> tessera.v1.ReportResponse.WaitingEntry
 	20,  // 9: tessera.v1.ReportResponse.hot_keys:type_name -> tessera.v1.HotKey
 	22,  // 10: tessera.v1.ArchiveReport.spans:type_name -> tessera.v1.ArchivedSpan
 	23,  // 11: tessera.v1.ArchivedSpan.base:type_name -> tessera.v1.Base
@@ -7573,11 +7683,11 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	26,  // 15: tessera.v1.RangeReport.disputed_rows:type_name -> tessera.v1.DisputedRow
 	0,   // 16: tessera.v1.Dispute.state:type_name -> tessera.v1.DisputeState
 	31,  // 17: tessera.v1.StuckResponse.attempts:type_name -> tessera.v1.StuckAttempt
-	98,  // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
+	99,  // 18: tessera.v1.StuckAttempt.more_requests:type_name -> tessera.v1.StuckAttempt.Id
 	34,  // 19: tessera.v1.TraceResponse.traces:type_name -> tessera.v1.RequestTrace
 	35,  // 20: tessera.v1.RequestTrace.stages:type_name -> tessera.v1.TimeSpent
-	100, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
-	99,  // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
+	101, // 21: tessera.v1.RequestTrace.attempts:type_name -> tessera.v1.RequestTrace.Attempt
+	100, // 22: tessera.v1.RequestTrace.scans:type_name -> tessera.v1.RequestTrace.Span
 	35,  // 23: tessera.v1.WaitsResponse.longest:type_name -> tessera.v1.TimeSpent
 	35,  // 24: tessera.v1.WaitsResponse.held_up:type_name -> tessera.v1.TimeSpent
 	2,   // 25: tessera.v1.TopRequest.order:type_name -> tessera.v1.Measure
@@ -7586,11 +7696,11 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	41,  // 28: tessera.v1.TopResponse.keys:type_name -> tessera.v1.TopEntry
 	41,  // 29: tessera.v1.TopResponse.spans:type_name -> tessera.v1.TopEntry
 	40,  // 30: tessera.v1.TopEntry.usage:type_name -> tessera.v1.Usage
-	82,  // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
-	83,  // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
-	84,  // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
-	85,  // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
-	81,  // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
+	83,  // 31: tessera.v1.ChangeRequest.move:type_name -> tessera.v1.MoveRange
+	84,  // 32: tessera.v1.ChangeRequest.cancel:type_name -> tessera.v1.CancelMove
+	85,  // 33: tessera.v1.ChangeRequest.merge:type_name -> tessera.v1.MergeRanges
+	86,  // 34: tessera.v1.ChangeRequest.configure:type_name -> tessera.v1.SettingsChange
+	82,  // 35: tessera.v1.ChangeRequest.finalize:type_name -> tessera.v1.Finalize
 	44,  // 36: tessera.v1.ChangeRequest.start_backup:type_name -> tessera.v1.Archive
 	45,  // 37: tessera.v1.ChangeRequest.stop_backup:type_name -> tessera.v1.StopBackup
 	43,  // 38: tessera.v1.ChangeRequest.quota:type_name -> tessera.v1.Quota
@@ -7600,89 +7710,91 @@ var file_tessera_v1_admin_proto_depIdxs = []int32{
 	58,  // 42: tessera.v1.FindWritesResponse.expected:type_name -> tessera.v1.Region
 	58,  // 43: tessera.v1.FindWritesResponse.lacking:type_name -> tessera.v1.Region
 	62,  // 44: tessera.v1.LoadRequest.ranges:type_name -> tessera.v1.RangeToLoad
-	79,  // 45: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
-	78,  // 46: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
-	77,  // 47: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
-	67,  // 48: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
-	68,  // 49: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
-	69,  // 50: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
-	69,  // 51: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
-	69,  // 52: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
-	3,   // 53: tessera.v1.FlawsResponse.objection:type_name -> tessera.v1.Objection
-	68,  // 54: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
-	69,  // 55: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
-	70,  // 56: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
-	68,  // 57: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
-	69,  // 58: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
-	70,  // 59: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
-	69,  // 60: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
-	70,  // 61: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
-	94,  // 62: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
-	91,  // 63: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
-	102, // 64: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
-	4,   // 65: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
-	101, // 66: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
-	8,   // 67: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
-	10,  // 68: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
-	12,  // 69: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
-	16,  // 70: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
-	18,  // 71: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
-	29,  // 72: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
-	32,  // 73: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
-	36,  // 74: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
-	38,  // 75: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
-	42,  // 76: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
-	64,  // 77: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
-	66,  // 78: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
-	87,  // 79: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
-	92,  // 80: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
-	92,  // 81: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
-	89,  // 82: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
-	50,  // 83: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
-	52,  // 84: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
-	54,  // 85: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
-	56,  // 86: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
-	59,  // 87: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
-	61,  // 88: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
-	48,  // 89: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
-	71,  // 90: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
-	73,  // 91: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
-	75,  // 92: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
-	46,  // 93: tessera.v1.Admin.Testify:input_type -> tessera.v1.TestifyRequest
-	5,   // 94: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
-	9,   // 95: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
-	11,  // 96: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
-	13,  // 97: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
-	17,  // 98: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
-	19,  // 99: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
-	30,  // 100: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
-	33,  // 101: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
-	37,  // 102: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
-	39,  // 103: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
-	86,  // 104: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
-	65,  // 105: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
-	80,  // 106: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
-	88,  // 107: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
-	93,  // 108: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
-	93,  // 109: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
-	90,  // 110: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
-	51,  // 111: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
-	53,  // 112: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
-	55,  // 113: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
-	57,  // 114: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
-	60,  // 115: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
-	63,  // 116: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
-	49,  // 117: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
-	72,  // 118: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
-	74,  // 119: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
-	76,  // 120: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
-	47,  // 121: tessera.v1.Admin.Testify:output_type -> tessera.v1.TestifyResponse
-	6,   // 122: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
-	95,  // [95:123] is the sub-list for method output_type
-	67,  // [67:95] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	80,  // 45: tessera.v1.OverruleRequest.end_orphans:type_name -> tessera.v1.Orphans
+	79,  // 46: tessera.v1.OverruleRequest.reinstate:type_name -> tessera.v1.SetAsideDisk
+	78,  // 47: tessera.v1.OverruleRequest.trust_life:type_name -> tessera.v1.TrustedLife
+	68,  // 48: tessera.v1.OverruleRequest.keep_rows:type_name -> tessera.v1.KeptRows
+	67,  // 49: tessera.v1.OverruleRequest.make_way:type_name -> tessera.v1.Keeper
+	67,  // 50: tessera.v1.OverruleRequest.call_off_keep:type_name -> tessera.v1.Keeper
+	69,  // 51: tessera.v1.FlawsRequest.replica:type_name -> tessera.v1.ReplicaId
+	70,  // 52: tessera.v1.FlawsResponse.broken:type_name -> tessera.v1.KeySpan
+	70,  // 53: tessera.v1.FlawsResponse.holes:type_name -> tessera.v1.KeySpan
+	70,  // 54: tessera.v1.FlawsResponse.gaps:type_name -> tessera.v1.KeySpan
+	3,   // 55: tessera.v1.FlawsResponse.objection:type_name -> tessera.v1.Objection
+	69,  // 56: tessera.v1.ReadStoredRequest.replica:type_name -> tessera.v1.ReplicaId
+	70,  // 57: tessera.v1.ReadStoredRequest.span:type_name -> tessera.v1.KeySpan
+	71,  // 58: tessera.v1.ReadStoredResponse.rows:type_name -> tessera.v1.StoredRow
+	69,  // 59: tessera.v1.MendRequest.replica:type_name -> tessera.v1.ReplicaId
+	70,  // 60: tessera.v1.MendRequest.spans:type_name -> tessera.v1.KeySpan
+	71,  // 61: tessera.v1.MendRequest.rows:type_name -> tessera.v1.StoredRow
+	70,  // 62: tessera.v1.MendResponse.spans:type_name -> tessera.v1.KeySpan
+	71,  // 63: tessera.v1.MendResponse.changes:type_name -> tessera.v1.StoredRow
+	95,  // 64: tessera.v1.CompareResponse.replicas:type_name -> tessera.v1.ComparedReplica
+	92,  // 65: tessera.v1.ListOutcomesResponse.outcomes:type_name -> tessera.v1.ListedOutcome
+	103, // 66: tessera.v1.ProveResponse.broken:type_name -> tessera.v1.ProveResponse.Stretch
+	4,   // 67: tessera.v1.ComparedReplica.finding:type_name -> tessera.v1.Finding
+	102, // 68: tessera.v1.RequestTrace.Attempt.events:type_name -> tessera.v1.RequestTrace.Event
+	8,   // 69: tessera.v1.Admin.Identify:input_type -> tessera.v1.IdentifyRequest
+	10,  // 70: tessera.v1.Admin.Found:input_type -> tessera.v1.FoundRequest
+	12,  // 71: tessera.v1.Admin.Routing:input_type -> tessera.v1.RoutingRequest
+	16,  // 72: tessera.v1.Admin.Status:input_type -> tessera.v1.StatusRequest
+	18,  // 73: tessera.v1.Admin.Report:input_type -> tessera.v1.ReportRequest
+	29,  // 74: tessera.v1.Admin.Stuck:input_type -> tessera.v1.StuckRequest
+	32,  // 75: tessera.v1.Admin.Trace:input_type -> tessera.v1.TraceRequest
+	36,  // 76: tessera.v1.Admin.Waits:input_type -> tessera.v1.WaitsRequest
+	38,  // 77: tessera.v1.Admin.Top:input_type -> tessera.v1.TopRequest
+	42,  // 78: tessera.v1.Admin.Change:input_type -> tessera.v1.ChangeRequest
+	64,  // 79: tessera.v1.Admin.Confirm:input_type -> tessera.v1.ConfirmRequest
+	66,  // 80: tessera.v1.Admin.Overrule:input_type -> tessera.v1.OverruleRequest
+	88,  // 81: tessera.v1.Admin.Compare:input_type -> tessera.v1.CompareRequest
+	93,  // 82: tessera.v1.Admin.Prove:input_type -> tessera.v1.ProveRequest
+	93,  // 83: tessera.v1.Admin.ProveAndRepair:input_type -> tessera.v1.ProveRequest
+	90,  // 84: tessera.v1.Admin.ListOutcomes:input_type -> tessera.v1.ListOutcomesRequest
+	50,  // 85: tessera.v1.Admin.ProbeArchive:input_type -> tessera.v1.ProbeArchiveRequest
+	52,  // 86: tessera.v1.Admin.CutNow:input_type -> tessera.v1.CutNowRequest
+	54,  // 87: tessera.v1.Admin.ConfirmCut:input_type -> tessera.v1.ConfirmCutRequest
+	56,  // 88: tessera.v1.Admin.FindWrites:input_type -> tessera.v1.FindWritesRequest
+	59,  // 89: tessera.v1.Admin.WriteBase:input_type -> tessera.v1.WriteBaseRequest
+	61,  // 90: tessera.v1.Admin.Load:input_type -> tessera.v1.LoadRequest
+	48,  // 91: tessera.v1.Admin.Purge:input_type -> tessera.v1.PurgeRequest
+	72,  // 92: tessera.v1.Admin.Flaws:input_type -> tessera.v1.FlawsRequest
+	74,  // 93: tessera.v1.Admin.ReadStored:input_type -> tessera.v1.ReadStoredRequest
+	76,  // 94: tessera.v1.Admin.Mend:input_type -> tessera.v1.MendRequest
+	46,  // 95: tessera.v1.Admin.Testify:input_type -> tessera.v1.TestifyRequest
+	5,   // 96: tessera.v1.Gateway.Tunnel:input_type -> tessera.v1.TunnelRequest
+	9,   // 97: tessera.v1.Admin.Identify:output_type -> tessera.v1.IdentifyResponse
+	11,  // 98: tessera.v1.Admin.Found:output_type -> tessera.v1.FoundResponse
+	13,  // 99: tessera.v1.Admin.Routing:output_type -> tessera.v1.RoutingResponse
+	17,  // 100: tessera.v1.Admin.Status:output_type -> tessera.v1.StatusResponse
+	19,  // 101: tessera.v1.Admin.Report:output_type -> tessera.v1.ReportResponse
+	30,  // 102: tessera.v1.Admin.Stuck:output_type -> tessera.v1.StuckResponse
+	33,  // 103: tessera.v1.Admin.Trace:output_type -> tessera.v1.TraceResponse
+	37,  // 104: tessera.v1.Admin.Waits:output_type -> tessera.v1.WaitsResponse
+	39,  // 105: tessera.v1.Admin.Top:output_type -> tessera.v1.TopResponse
+	87,  // 106: tessera.v1.Admin.Change:output_type -> tessera.v1.ChangeResponse
+	65,  // 107: tessera.v1.Admin.Confirm:output_type -> tessera.v1.ConfirmResponse
+	81,  // 108: tessera.v1.Admin.Overrule:output_type -> tessera.v1.OverruleResponse
+	89,  // 109: tessera.v1.Admin.Compare:output_type -> tessera.v1.CompareResponse
+	94,  // 110: tessera.v1.Admin.Prove:output_type -> tessera.v1.ProveResponse
+	94,  // 111: tessera.v1.Admin.ProveAndRepair:output_type -> tessera.v1.ProveResponse
+	91,  // 112: tessera.v1.Admin.ListOutcomes:output_type -> tessera.v1.ListOutcomesResponse
+	51,  // 113: tessera.v1.Admin.ProbeArchive:output_type -> tessera.v1.ProbeArchiveResponse
+	53,  // 114: tessera.v1.Admin.CutNow:output_type -> tessera.v1.CutNowResponse
+	55,  // 115: tessera.v1.Admin.ConfirmCut:output_type -> tessera.v1.ConfirmCutResponse
+	57,  // 116: tessera.v1.Admin.FindWrites:output_type -> tessera.v1.FindWritesResponse
+	60,  // 117: tessera.v1.Admin.WriteBase:output_type -> tessera.v1.WriteBaseResponse
+	63,  // 118: tessera.v1.Admin.Load:output_type -> tessera.v1.LoadResponse
+	49,  // 119: tessera.v1.Admin.Purge:output_type -> tessera.v1.PurgeResponse
+	73,  // 120: tessera.v1.Admin.Flaws:output_type -> tessera.v1.FlawsResponse
+	75,  // 121: tessera.v1.Admin.ReadStored:output_type -> tessera.v1.ReadStoredResponse
+	77,  // 122: tessera.v1.Admin.Mend:output_type -> tessera.v1.MendResponse
+	47,  // 123: tessera.v1.Admin.Testify:output_type -> tessera.v1.TestifyResponse
+	6,   // 124: tessera.v1.Gateway.Tunnel:output_type -> tessera.v1.TunnelResponse
+	97,  // [97:125] is the sub-list for method output_type
+	69,  // [69:97] is the sub-list for method input_type
+	69,  // [69:69] is the sub-list for extension type_name
+	69,  // [69:69] is the sub-list for extension extendee
+	0,   // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tessera_v1_admin_proto_init() }
@@ -7732,20 +7844,22 @@ func file_tessera_v1_admin_proto_init() {
 		(*OverruleRequest_Reinstate)(nil),
 		(*OverruleRequest_TrustLife)(nil),
 		(*OverruleRequest_KeepRows)(nil),
+		(*OverruleRequest_MakeWay)(nil),
+		(*OverruleRequest_CallOffKeep)(nil),
 	}
-	file_tessera_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
 	file_tessera_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[80].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[89].OneofWrappers = []any{}
-	file_tessera_v1_admin_proto_msgTypes[96].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[70].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[81].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[90].OneofWrappers = []any{}
+	file_tessera_v1_admin_proto_msgTypes[97].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessera_v1_admin_proto_rawDesc), len(file_tessera_v1_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   98,
+			NumMessages:   99,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

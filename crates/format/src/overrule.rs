@@ -1,6 +1,6 @@
 //! What an operator may tell one node.
 
-use tessera_model::{AttemptId, IncarnationId, RangeId};
+use tessera_model::{AttemptId, IncarnationId, NodeId, RangeId};
 
 use crate::trust::incarnation::Trust;
 
@@ -20,6 +20,10 @@ pub enum Overrule {
     KeepRows(RangeId),
     /// The same, whatever the [objection](crate::mend::Objection).
     KeepRowsByForce(RangeId),
+    /// Another node is about to be kept, so no other keep may succeed for now. One that is outvoted needs force.
+    MakeWay { range: RangeId, keeper: NodeId, is_forced: bool },
+    /// That node has not been kept after all.
+    CallOffKeep { range: RangeId, keeper: NodeId },
     /// The attempt ends with no effect, wherever it waits for a part that another range has lost.
     EndOrphan(AttemptId),
 }

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use serde_json::json;
 use tessera_api::pb::overrule_request::Ruling;
 use tessera_api::pb::{self, DisputeState};
 use tessera_map::Member;
-use tessera_model::{RangeId, Timestamp};
+use tessera_model::{NodeId, RangeId, Timestamp};
+use tonic::Code;
 
 use crate::alarms::overrule;
-use crate::cluster::{Cluster, Reports};
+use crate::cluster::{Cluster, PATIENCE, Reports, ask};
 use crate::common::Common;
 use crate::exit::Exit;
 use crate::founding::now;
@@ -125,10 +127,22 @@ pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, force: bool, co
     let replica = if force { Replica::of(cluster, member, range).await.ok() } else { None };
     let broken = replica.map(|it| it.flaws.broken).unwrap_or_default();
     let ruling = Ruling::KeepRows(pb::KeptRows { name: name.into(), range: range.0, force });
-    if !overrule(cluster, &[member.id], ruling).await? {
+    let keeper = pb::Keeper { member: member.id.0, range: range.0, force };
+    let fellows =
+        Vec::from_iter(cluster.range(range)?.holders().into_iter().filter(|&node| node != member.id));
+    let kept = async {
+        make_way(cluster, name, keeper, &fellows).await?;
+        overrule(cluster, &[member.id], ruling).await
+    };
+    let kept = kept.await;
+    if !kept.as_ref().map_or_else(|error| Exit::of(error) == Some(Exit::Unknown), |&is_kept| is_kept) {
+        // Whoever misses this waits for a minute.
+        join_all(fellows.iter().map(|&node| prepare(cluster, node, Ruling::CallOffKeep(keeper)))).await;
+    }
+    if !kept? {
         return Err(Exit::Refused.because(format!(
             "range {range} has not halted on {name} over replicas that differ, or {name} lacks some of its rows, \
-             so nothing was changed; see `tessera status`"
+             or another node has been chosen within the last minute, so nothing was changed; see `tessera status`"
         )));
     }
     if !broken.is_empty() {
@@ -146,6 +160,35 @@ pub async fn keep(cluster: &Cluster, range: RangeId, name: &str, force: bool, co
         ),
     );
     Ok(())
+}
+
+/// Any two majorities share a replica, so two keeps of different nodes cannot both get past this.
+async fn make_way(cluster: &Cluster, name: &str, keeper: pb::Keeper, fellows: &[NodeId]) -> Result<()> {
+    let range = cluster.range(RangeId(keeper.range))?;
+    let answers = join_all(fellows.iter().map(|&node| prepare(cluster, node, Ruling::MakeWay(keeper)))).await;
+    let answers = BTreeMap::from_iter(fellows.iter().copied().zip(answers));
+    let reason = if answers.values().any(|answer| *answer == Some(false)) {
+        format!(
+            "{name} has been outvoted, or another node has been chosen within the last minute; see `tessera status`"
+        )
+    } else if keeper.force
+        || range.generations().all(|open| open.quorum(|node| answers.get(&node).is_none_or(Option::is_some)))
+    {
+        return Ok(());
+    } else {
+        "no majority of its replicas answers, so another may have been kept. Bring one back, or as a last resort add --force".into()
+    };
+    Err(Exit::Refused.because(format!("nothing was changed in range {}, since {reason}", range.id.0)))
+}
+
+/// Whether the node agrees, if it answers. One of release 0.10.0 does not know these words, and so cannot object.
+async fn prepare(cluster: &Cluster, node: NodeId, ruling: Ruling) -> Option<bool> {
+    let address = cluster.address_of(cluster.map.member(node)?);
+    let request = pb::OverruleRequest { ruling: Some(ruling) };
+    match ask(&address, PATIENCE, async |admin| admin.overrule(request.clone()).await).await {
+        Ok(answer) => Some(!answer.unchanged),
+        Err(status) => (status.code() == Code::InvalidArgument).then_some(true),
+    }
 }
 
 /// Waits for the replica's proof. This only gives the reason: a node that does not answer here refuses by itself.

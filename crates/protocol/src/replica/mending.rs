@@ -1,8 +1,10 @@
 //! W13: what an operator may do with a replica whose range has halted: keep its rows, or mend them.
+//!
+//! Two keeps of different replicas would outvote each other. So the command first has a majority make way for the one that it keeps.
 
 use std::collections::BTreeSet;
 
-use tessera_model::{Cell, CellView, Key, Row, Span, Spans};
+use tessera_model::{Cell, CellView, Key, NodeId, Row, Span, Spans};
 
 use super::Replica;
 use crate::context::Context;
@@ -40,6 +42,24 @@ impl Replica {
         }
     }
 
+    /// Returns whether it has. A keep that has taken place shows in the disputes, so the promise itself need not last.
+    pub(super) fn make_way_for_keep(&mut self, context: &Context, keeper: NodeId, is_forced: bool) -> bool {
+        let may = !self.has_made_way_for_another(context, keeper)
+            && (is_forced || !self.disputes.discredit(keeper));
+        if may {
+            self.disputes.keeper = Some((keeper, context.now() + context.timing.way_made_for()));
+        }
+        may
+    }
+
+    pub(super) fn call_off_keep(&mut self, keeper: NodeId) -> bool {
+        self.disputes.keeper.take_if(|(node, _)| *node == keeper).is_some()
+    }
+
+    fn has_made_way_for_another(&self, context: &Context, keeper: NodeId) -> bool {
+        self.disputes.keeper.is_some_and(|(node, until)| node != keeper && context.now() < until)
+    }
+
     /// An operator's word that this replica's rows are the ones to keep. Returns whether the range goes on with them.
     pub(super) fn keep_rows(&mut self, context: &mut Context, is_forced: bool) -> bool {
         // Nobody patches a hole while a dispute is open, so every replica may have one.
@@ -47,7 +67,12 @@ impl Replica {
             self.catch_up.is_filled_but_for_holes() && self.disputes.awaiting(context.me).is_none();
         let has_rows = self.catch_up.has_every_row() || will_be_patched;
         let may_be_right = is_forced || self.objection(context).is_none();
-        if !self.is_halted_by_dispute(context) || !has_rows || self.floors.is_behind() || !may_be_right {
+        if !self.is_halted_by_dispute(context)
+            || !has_rows
+            || self.floors.is_behind()
+            || !may_be_right
+            || self.has_made_way_for_another(context, context.me)
+        {
             return false;
         }
         let (me, was_outvoted) = (context.me, self.catch_up.is_outvoted());

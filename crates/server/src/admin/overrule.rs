@@ -2,7 +2,7 @@
 
 use tessera_api::pb::overrule_request::Ruling;
 use tessera_api::{Invalid, pb};
-use tessera_model::{IncarnationId, RangeId};
+use tessera_model::{IncarnationId, NodeId, RangeId};
 use tessera_node::Handle;
 use tessera_protocol::report::Stuck;
 use tessera_protocol::{Overrule, Trust};
@@ -36,6 +36,12 @@ pub async fn obey(
                 Overrule::KeepRows(RangeId(range))
             }
         }
+        Some(Ruling::MakeWay(pb::Keeper { member, range, force })) => {
+            Overrule::MakeWay { range: RangeId(range), keeper: NodeId(member), is_forced: force }
+        }
+        Some(Ruling::CallOffKeep(pb::Keeper { member, range, .. })) => {
+            Overrule::CallOffKeep { range: RangeId(range), keeper: NodeId(member) }
+        }
         Some(Ruling::EndOrphans(pb::Orphans { attempts })) => return end_orphans(node, &attempts).await,
         Some(Ruling::TrustLife(_) | Ruling::Reinstate(_) | Ruling::KeepRows(_)) | None => {
             return Err(Invalid::new("ruling", "must name a range, or this node").into());
@@ -65,6 +71,12 @@ pub fn describe(request: &pb::OverruleRequest) -> String {
         Some(Ruling::Resume(range)) => format!("range resume {range}"),
         Some(Ruling::KeepRows(it)) => {
             format!("range resume {} --keep {}{}", it.range, it.name, if it.force { " --force" } else { "" })
+        }
+        Some(Ruling::MakeWay(it)) => {
+            format!("range resume {}, making way for member {}", it.range, it.member)
+        }
+        Some(Ruling::CallOffKeep(it)) => {
+            format!("range resume {}, not keeping member {}", it.range, it.member)
         }
         Some(Ruling::EndOrphans(it)) => format!("range resume, ending {} orphans", it.attempts.len()),
         None => "an unknown ruling".into(),

@@ -71,3 +71,13 @@ fn two_replicas_that_differ_halt_until_an_operator_keeps_one() {
     alarm(&dev, "n1 had a wrong row in range 1, and has been repaired");
     assert_eq!(dev.run("get alice").succeeds(), "99");
 }
+
+#[test]
+fn no_replica_is_kept_unless_a_majority_can_say_that_no_other_was() {
+    let dev = with_a_wrong_balance_on("n1");
+    dev.signal("n3", Signal::KILL);
+    dev.spawn(["txn", "add alice -1"]).wait().succeeds();
+    alarm(&dev, "Key alice is 899 on n1, 99 on n2.");
+    dev.signal("n2", Signal::KILL);
+    dev.refuses("range resume 1 --keep n1", 4, "no majority of its replicas answers");
+}

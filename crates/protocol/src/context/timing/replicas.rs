@@ -15,6 +15,11 @@ impl Timing {
         self.quiet
     }
 
+    /// For how long a replica that has made way for a keep refuses any other. The command takes far less.
+    pub(crate) fn way_made_for(&self) -> Duration {
+        self.request * 12
+    }
+
     /// A replica that has heard no quorum of its range for this long is stranded.
     pub(crate) fn stranded_after(&self) -> Duration {
         self.deaf_after()

@@ -283,6 +283,10 @@ impl Member {
             }
             Overrule::KeepRows(range) => self.replicas.keep_rows(&mut self.context, range, false),
             Overrule::KeepRowsByForce(range) => self.replicas.keep_rows(&mut self.context, range, true),
+            Overrule::MakeWay { range, keeper, is_forced } => {
+                self.replicas.make_way(&self.context, range, keeper, is_forced)
+            }
+            Overrule::CallOffKeep { range, keeper } => self.replicas.call_off_keep(range, keeper),
             Overrule::EndOrphan(attempt) => {
                 self.replicas.end_orphan(&self.context, attempt);
                 true

@@ -116,6 +116,14 @@ impl Replicas {
         halted.for_each(|replica| replica.spread_halt(context));
     }
 
+    pub fn make_way(&mut self, context: &Context, range: RangeId, keeper: NodeId, is_forced: bool) -> bool {
+        self.mark_dirty(range).is_none_or(|replica| replica.make_way_for_keep(context, keeper, is_forced))
+    }
+
+    pub fn call_off_keep(&mut self, range: RangeId, keeper: NodeId) -> bool {
+        self.mark_dirty(range).is_some_and(|replica| replica.call_off_keep(keeper))
+    }
+
     pub fn keep_rows(&mut self, context: &mut Context, range: RangeId, is_forced: bool) -> bool {
         self.mark_dirty(range).is_some_and(|replica| replica.keep_rows(context, is_forced))
     }

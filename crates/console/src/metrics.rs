@@ -159,6 +159,11 @@ fn protocol(out: &mut Exposition, report: &Report, stuck: &[Stuck]) {
         "Those that wait for an absent replica to confirm this disk.",
     )
     .value(report.ranges.iter().filter(|range| !range.awaited.is_empty()).count());
+    out.gauge(
+        "tessera_replicas_unverified",
+        "Those whose copied rows have yet to be compared with two others'.",
+    )
+    .value(report.ranges.iter().filter(|range| range.is_secondhand).count());
     out.gauge("tessera_replicas_with_orphans", "Those with a transaction whose part another range has lost.")
         .value(report.ranges.iter().filter(|range| range.has_orphans).count());
     out.gauge(

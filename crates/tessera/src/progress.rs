@@ -145,6 +145,11 @@ pub fn catching_up(map: &Map, reports: &Reports) -> Vec<String> {
             let copy = replica.copy.as_ref().map(Copy::from);
             lines
                 .extend(copy.map(|copy| format!("range {range} is copied to its replica on {name}: {copy}")));
+            if replica.unverified && replica.copy.is_none() {
+                lines.push(format!(
+                    "range {range} has yet to verify the copy on {name} against its other replicas, so stop none of those"
+                ));
+            }
             if !replica.failure.is_empty() {
                 lines.push(format!(
                     "range {range} lives without its replica on {name}, which {}",

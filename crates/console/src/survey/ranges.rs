@@ -45,8 +45,11 @@ impl RangeView {
         let stands_still =
             |it| matches!(it, pb::Condition::Unvouched | pb::Condition::Halted | pb::Condition::Disputed);
         let votes = |node| round.report(node).is_some() && !condition(node).is_some_and(stands_still);
-        let is_current =
-            |&node: &NodeId| votes(node) && condition(node).is_none_or(|it| it == pb::Condition::Current);
+        let is_current = |&node: &NodeId| {
+            votes(node)
+                && replica(range, node, round)
+                    .is_none_or(|it| it.condition() == pb::Condition::Current && !it.unverified)
+        };
         let health = if !range.generations().all(|open| open.quorum(votes))
             || !is_heard(round.map, range, |node| round.report(node))
         {

@@ -248,9 +248,11 @@ impl Scrubber {
                 if let Some(Finding::Disputed(key)) = own {
                     self.suspect = Some(key.clone());
                 }
-                // Without one of the others, the range needs this replica as a witness.
+                // A range that lacks a witness is one fault from resting on the last. A learner does not make it lack one.
                 let range = context.map.range_of(&comparison.span.start.home());
-                let may_wait = range.replicas().iter().all(|&node| !context.is_down(node));
+                let is_secondhand = replicas.find(range.id).is_some_and(|it| it.is_marked());
+                let is_needed = chunk.is_none() && is_secondhand && range.replicas().contains(&context.me);
+                let may_wait = !is_needed && range.replicas().iter().all(|&node| !context.is_down(node));
                 let longest_rest =
                     if may_wait { context.timing.longest_chore_wait() } else { Duration::ZERO };
                 self.rests_until = context.spend(Chore::Comparison, bytes, longest_rest);

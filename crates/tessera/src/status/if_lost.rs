@@ -98,7 +98,7 @@ fn possible_parts<'a>(map: &'a Map, sites: &[Site]) -> BTreeSet<Site<'a>> {
     others.filter(|it| sites.iter().any(|site| may_have(site, it))).map(|it| Site::Zone(&it.zone)).collect()
 }
 
-/// A replica counts only if it has just said that it could vote for a write and run it.
+/// A replica counts only if it has just said that it could vote for a write, and run it on rows that are verified.
 struct Evidence<'a> {
     map: &'a Map,
     reports: &'a Reports,
@@ -108,7 +108,8 @@ struct Evidence<'a> {
 impl<'a> Evidence<'a> {
     fn new(map: &'a Map, reports: &'a Reports) -> Self {
         let current = reports.iter().flat_map(|(&node, report)| {
-            let replicas = report.ranges.iter().filter(|it| it.condition() == pb::Condition::Current);
+            let replicas =
+                report.ranges.iter().filter(|it| it.condition() == pb::Condition::Current && !it.unverified);
             let ranges = replicas.filter_map(|replica| map.range(RangeId(replica.range)));
             ranges.filter(|range| takes_writes(report, range)).map(move |range| (node, range.id))
         });
@@ -140,4 +141,37 @@ fn takes_writes(report: &pb::ReportResponse, range: &Range) -> bool {
         && !report.candidate
         && report.forked.is_empty()
         && (report.headroom == "ample" || report.headroom == "low" && range.is_system())
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_map::Candidate;
+    use tessera_map::placement::founding_layout;
+    use tessera_model::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn a_replica_whose_copy_is_unverified_does_not_stand_in_for_another() {
+        let founder = |token| {
+            let (name, zone) = (format!("n{token}"), format!("z{token}"));
+            let [peer_address, client_address, http_address] = ["", "", ""].map(Into::into);
+            Candidate { profile: Profile { name, zone, peer_address, client_address, http_address }, token }
+        };
+        let founders = Vec::from_iter((1..=3).map(founder));
+        let layout = founding_layout(&founders, &[], 3);
+        let map = Map::found(ClusterId(1), Default::default(), founders, layout);
+        let range = map.range(RangeId(1)).unwrap();
+        let commits_without = |lost: &str, unverified: u32| {
+            let report = |node| {
+                let (condition, unverified) = (pb::Condition::Current.into(), node == unverified);
+                let ranges = vec![pb::RangeReport { range: 1, condition, unverified, ..Default::default() }];
+                (NodeId(node), pb::ReportResponse { headroom: "ample".into(), ranges, ..Default::default() })
+            };
+            let reports = Reports::from_iter((1..=3).map(report));
+            Evidence::new(&map, &reports).commits_without(range, &sites_named(&map, &[lost.into()]).unwrap())
+        };
+        assert!(commits_without("n2", 0) && commits_without("n3", 3));
+        assert!(!commits_without("n2", 3));
+    }
 }

@@ -395,7 +395,9 @@ fn a_repair_ends_although_its_range_grows_faster_than_the_writes_leave_room_on_t
 #[test]
 #[should_panic(expected = "the new replica has not kept up")]
 fn a_repair_ends_although_its_link_cannot_carry_the_writes_twice() {
-    repair_over_a_link(Versions::Newest, 330_000, "k0.z");
+    [330_000, 340_000, 360_000]
+        .into_iter()
+        .for_each(|rate| repair_over_a_link(Versions::Newest, rate, "k0.z"));
 }
 
 /// The outcomes of declined requests do not say when they were written, so no chunk can leave them out.

@@ -6,7 +6,7 @@
 //! - `pins` is a holder's part. It keeps the pinned rows, and knows for which keys they give the cut (V2, V3);
 //! - `overlay` gathers the writes that belong to the cut, but came after the pin;
 //! - `pages` has the store read a pin, at the pace of the budgets;
-//! - `reading` asks two replicas for a page, and compares them (V4);
+//! - `reading` asks two replicas for a page, and compares them (V4), and `window` keeps pages from filling a narrow link;
 //! - `closing` has a quorum release their pins, and by `polls` the other holders learn of that (V6).
 //!
 //! In the overlay a tally counts with its delta, since its sum may have a later one. A pin that came too late to be below
@@ -19,6 +19,7 @@ mod pages;
 mod pins;
 mod polls;
 mod reading;
+mod window;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

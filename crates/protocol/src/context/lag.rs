@@ -22,8 +22,8 @@ impl Context {
     /// A packet has come with this time on it. Few nodes fill no link with their probes and recoveries.
     pub fn note_transit(&mut self, from: NodeId, sent: Timestamp) {
         let (now, is_large) = (self.clock.monotonic(), self.map.member_count() >= self.limits.paced_nodes);
-        let peer = self.node.links.liveness_mut(from).filter(|_| is_large);
-        if let Some(wait) = peer.and_then(|peer| peer.time_transit(sent, now)) {
+        let wait = self.node.links.liveness_mut(from).and_then(|peer| peer.time_transit(sent, now));
+        if let Some(wait) = wait.filter(|_| is_large) {
             self.node.transit.note(wait, now);
         }
     }

@@ -221,6 +221,11 @@ impl Context {
         self.node.links.liveness(node).map_or(Duration::ZERO, Liveness::round_trip)
     }
 
+    /// For how long the peer's last packet has waited on its way.
+    pub fn last_transit(&self, node: NodeId) -> Duration {
+        self.node.links.liveness(node).map_or(Duration::ZERO, Liveness::last_transit)
+    }
+
     pub fn is_far(&self, node: NodeId) -> bool {
         self.round_trip(node) >= self.timing.far_round_trip()
     }

@@ -52,6 +52,8 @@ struct Reader {
     scans: Vec<Selection>,
     /// It sends its next request by itself.
     is_driven: bool,
+    /// Where it sends them, if not to any.
+    machine: Option<MachineId>,
     /// Of its last call, once that has ended.
     reply: Option<SnapshotReply>,
     failures: u32,
@@ -83,7 +85,7 @@ impl World {
     }
 
     fn ask_any(&mut self, reader: usize, request: SnapshotRequest) {
-        if let Some(machine) = self.any_running() {
+        if let Some(machine) = self.readers.all[reader].machine.or_else(|| self.any_running()) {
             self.ask_about_snapshot(machine, reader, request);
         }
     }

@@ -66,3 +66,33 @@ fn a_copy_leaves_a_narrow_link_usable() {
         assert!(cluster.map().moving().next().is_some() && wait < ms(1500), "{wait:?}");
     });
 }
+
+/// `snapshot-window-floods`. All else that the reading node is sent waits behind the pages.
+#[test]
+fn a_snapshot_leaves_a_narrow_link_usable() {
+    let mut plan = plan(&[&[1, 2, 3]]);
+    plan.limits.chunk_bytes = 512 << 10;
+    let mut cluster = Script::with(plan);
+    put_values(&mut cluster, 1, 3000, 1000);
+    let snapshot = cluster.snapshot(4);
+    cluster.narrow(4, BYTES_PER_SECOND * 2);
+    cluster.keep_reading(4, snapshot);
+    cluster.run_for(ms(1000));
+    for _ in 0..8 {
+        let read = cluster.get(4, &["k1"]);
+        let wait = cluster.await_wait(read);
+        assert!(cluster.is_reading(snapshot) && wait < ms(200), "{wait:?}");
+    }
+}
+
+/// `snapshot-page-sent-twice`. The page takes seconds to cross.
+#[test]
+fn a_page_of_a_snapshot_crosses_a_narrow_link_once_from_each_replica() {
+    let mut cluster = cluster(&[&[1, 2, 3]]);
+    let bytes = put_values(&mut cluster, 1, 1, 1_000_000);
+    let snapshot = cluster.snapshot(4);
+    cluster.narrow(4, BYTES_PER_SECOND / 2);
+    cluster.read_snapshot(4, snapshot).unwrap();
+    cluster.run_for(ms(20_000));
+    assert!(cluster.carried(4) < bytes * 7 / 2, "{} bytes", cluster.carried(4));
+}

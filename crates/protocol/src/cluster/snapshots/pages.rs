@@ -17,7 +17,11 @@ const REQUESTS_MAX: usize = 256;
 /// A page is charged only when it has been read, so few may be under way.
 const LARGE_READS_MAX: usize = 2;
 /// A page of at most so many rows, and with no suffix to search for, does not stand in line.
-const SMALL_ROWS_MAX: u32 = 100;
+pub(super) const SMALL_ROWS_MAX: u32 = 100;
+
+pub(super) fn is_small(selection: &Selection) -> bool {
+    selection.rows_max <= SMALL_ROWS_MAX && selection.suffix.is_empty()
+}
 
 /// Who asks about which snapshot, under which nonce.
 pub(super) type Asker = (NodeId, SnapshotId, u64);
@@ -50,7 +54,7 @@ impl Pages {
         if askers.any(|other| other == asker) {
         } else if self.line.len() + self.reads.len() >= REQUESTS_MAX {
             tell(context, node, id, AboutSnapshot::NotYet(nonce));
-        } else if selection.rows_max <= SMALL_ROWS_MAX && selection.suffix.is_empty() {
+        } else if is_small(&selection) {
             self.read(context, replicas, pins, asker, &selection, false);
         } else {
             self.line.push_back((asker, selection, context.now()));

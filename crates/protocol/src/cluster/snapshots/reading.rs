@@ -2,12 +2,14 @@
 //!
 //! Any node can read any snapshot. It asks two of the voters that its own map names, and the others if those do not suffice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessera_map::Electorate;
 use tessera_model::{GenerationId, Instant, NodeId, Ticket};
 
+use super::pages::is_small;
+use super::window::Window;
 use super::{generations, tell};
 use crate::context::{Context, Task};
 use crate::format::snapshot::{
@@ -16,9 +18,14 @@ use crate::format::snapshot::{
 
 const READINGS_MAX: usize = 256;
 
-/// By their nonces.
 #[derive(Default)]
-pub(super) struct Readings(BTreeMap<u64, Reading>);
+pub(super) struct Readings {
+    /// By their nonces.
+    all: BTreeMap<u64, Reading>,
+    /// The large ones for which the window has no room yet.
+    line: VecDeque<(Ticket, SnapshotId, Selection)>,
+    window: Window,
+}
 
 struct Reading {
     ticket: Ticket,
@@ -28,6 +35,8 @@ struct Reading {
     generation: GenerationId,
     electorate: Electorate,
     since: Instant,
+    /// What it counts for in the window.
+    bytes: usize,
     /// Those that have been asked.
     words: BTreeMap<NodeId, Word>,
 }
@@ -43,10 +52,41 @@ pub(super) enum Word {
 
 impl Readings {
     pub fn begin(&mut self, context: &mut Context, ticket: Ticket, id: SnapshotId, selection: Selection) {
-        if self.0.len() >= READINGS_MAX {
+        if self.all.len() + self.line.len() >= READINGS_MAX {
             return context.output.snapshots.push((ticket, Err(SnapshotFailure::Overloaded)));
         }
-        self.add(context, ticket, id, &selection, context.now());
+        if is_small(&selection) {
+            return self.add(context, ticket, id, &selection, context.now(), 0);
+        }
+        self.line.push_back((ticket, id, selection));
+        self.admit(context);
+    }
+
+    fn admit(&mut self, context: &mut Context) {
+        while let Some((bytes, rows_max)) =
+            self.window.room(self.awaited(context), context.limits.chunk_bytes)
+            && let Some((ticket, id, mut selection)) = self.line.pop_front()
+        {
+            selection.rows_max = selection.rows_max.min(rows_max);
+            self.add(context, ticket, id, &selection, context.now(), bytes);
+        }
+    }
+
+    /// A page that is overdue does not count, so that a range without a quorum holds up no other.
+    fn awaited(&self, context: &Context) -> usize {
+        let timely = self.all.values().filter(|it| context.now() - it.since < context.timing.straggler);
+        timely.map(|reading| reading.bytes).sum()
+    }
+
+    fn note_page(&mut self, context: &Context, from: NodeId, nonce: u64, page: &PinnedPage) {
+        let Some(&Reading { since, bytes: bytes @ 1.., .. }) = self.all.get(&nonce) else { return };
+        let (took, limit) = (context.last_transit(from), context.timing.page_transit());
+        if took > limit {
+            self.window.shrink(self.awaited(context).max(bytes), (since, context.now()), took, limit);
+        } else if from != context.me {
+            self.window.grow(bytes);
+        }
+        self.window.measure(page);
     }
 
     fn add(
@@ -56,13 +96,14 @@ impl Readings {
         id: SnapshotId,
         selection: &Selection,
         since: Instant,
+        bytes: usize,
     ) {
         let first =
             selection.first_of(generations(&context.map, &selection.span)).expect("the span has keys");
         let (selection, generation) = (selection.within(&first.span), first.id);
         let electorate = *context.map.electorate(generation).expect("a current generation is open");
         let mut reading =
-            Reading { ticket, id, selection, generation, electorate, since, words: BTreeMap::new() };
+            Reading { ticket, id, selection, generation, electorate, since, bytes, words: BTreeMap::new() };
         let mut voters = Vec::from_iter(electorate.nodes(electorate.replicas()));
         context.random.shuffle(&mut voters);
         voters.sort_by_key(|&node| (context.is_quiet(node), context.is_far(node)));
@@ -71,11 +112,14 @@ impl Readings {
             .into_iter()
             .take(needed(context, &electorate))
             .for_each(|node| reading.ask(context, nonce, node));
-        self.0.insert(nonce, reading);
+        self.all.insert(nonce, reading);
     }
 
     pub fn on_word(&mut self, context: &mut Context, from: NodeId, nonce: u64, word: Word) {
-        let Some(reading) = self.0.get_mut(&nonce) else { return };
+        if let Word::Page(page, _) = &word {
+            self.note_page(context, from, nonce, page);
+        }
+        let Some(reading) = self.all.get_mut(&nonce) else { return };
         if !matches!(reading.words.get(&from), Some(Word::Awaited(_) | Word::NotYet)) {
             return;
         }
@@ -89,31 +133,34 @@ impl Readings {
         }
         reading.words.insert(from, word);
         self.advance(context, nonce);
+        self.admit(context);
     }
 
     pub fn tend(&mut self, context: &mut Context) {
-        for nonce in Vec::from_iter(self.0.keys().copied()) {
-            self.0.get_mut(&nonce).into_iter().for_each(|reading| reading.ask_again(context, nonce));
+        for nonce in Vec::from_iter(self.all.keys().copied()) {
+            self.all.get_mut(&nonce).into_iter().for_each(|reading| reading.ask_again(context, nonce));
             self.advance(context, nonce);
         }
+        self.admit(context);
     }
 
     pub fn pause(&self, context: &Context) -> Option<Duration> {
-        (!self.0.is_empty()).then(|| context.timing.tick())
+        (!self.all.is_empty()).then(|| context.timing.tick())
     }
 
     fn advance(&mut self, context: &mut Context, nonce: u64) {
-        let Some(reading) = self.0.get_mut(&nonce) else { return };
+        let Some(reading) = self.all.get_mut(&nonce) else { return };
         let reply = reading.reply(context);
         // Under the new map others may have the rows.
         let has_moved =
             generations(&context.map, &reading.selection.span).all(|it| it.id != reading.generation);
         if has_moved && !matches!(reply, Some(Ok(_) | Err(SnapshotFailure::Unanswered(_)))) {
-            let Reading { ticket, id, selection, since, .. } = self.0.remove(&nonce).expect("just found");
-            self.add(context, ticket, id, &selection, since);
+            let Reading { ticket, id, selection, since, bytes, .. } =
+                self.all.remove(&nonce).expect("just found");
+            self.add(context, ticket, id, &selection, since, bytes);
         } else if let Some(reply) = reply {
             context.output.snapshots.push((reading.ticket, reply));
-            self.0.remove(&nonce);
+            self.all.remove(&nonce);
         } else if reading.is_held_up(context) {
             let unasked = Vec::from_iter(reading.voters().filter(|node| !reading.words.contains_key(node)));
             unasked.into_iter().for_each(|node| reading.ask(context, nonce, node));
@@ -147,11 +194,17 @@ impl Reading {
     fn ask_again(&mut self, context: &mut Context, nonce: u64) {
         for node in Vec::from_iter(self.words.keys().copied()) {
             match self.words[&node] {
-                Word::Awaited(at) if context.now() - at < context.timing.straggler => context.suspect(node),
+                Word::Awaited(at) if Self::may_yet_come(context, node, at) => context.suspect(node),
                 Word::Awaited(_) | Word::NotYet => self.ask(context, nonce, node),
                 Word::Page(..) | Word::Lacks => {}
             }
         }
+    }
+
+    /// A page that is asked for again while it crosses a narrow link would cross it twice.
+    fn may_yet_come(context: &Context, node: NodeId, asked_at: Instant) -> bool {
+        let patience = context.timing.straggler;
+        context.now() - asked_at < patience || !context.is_drained_up_to(node, asked_at + patience / 2)
     }
 
     /// Those that have been asked will not soon give enough.

@@ -32,6 +32,11 @@ impl Quickest {
         least.map(|least| Duration::from_nanos(ahead.abs_diff(least)))
     }
 
+    /// The same for the last packet.
+    pub fn last(&self) -> Duration {
+        self.ahead.map_or(Duration::ZERO, |(last, least)| Duration::from_nanos(last.abs_diff(least)))
+    }
+
     /// The last packet took no longer than this. If it seemed to, the peer's clock has been set back.
     pub fn on_echo(&mut self, round_trip: Duration) {
         if let Some((last, least)) = &mut self.ahead {

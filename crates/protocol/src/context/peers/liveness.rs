@@ -203,6 +203,10 @@ impl Liveness {
         self.echoed >= turn
     }
 
+    pub fn last_transit(&self) -> Duration {
+        self.quickest.last()
+    }
+
     pub fn answered_through(&self) -> Instant {
         self.answered_through
     }

@@ -20,6 +20,11 @@ impl Timing {
         self.straggler + self.pin_spacing()
     }
 
+    /// The longest that a page, and so the packets behind it, should wait on a link.
+    pub(crate) fn page_transit(&self) -> Duration {
+        self.quiet * 2
+    }
+
     /// How long a closing waits for its quorums before it is answered. By then its caller has asked another node too.
     pub(crate) fn closing_patience(&self) -> Duration {
         self.straggler * 5 / 4

@@ -64,6 +64,17 @@ impl Script {
         self.world.ask_about_snapshot(MachineId(machine), number, SnapshotRequest::Read(all));
     }
 
+    /// The same, and it asks for the other pages by itself.
+    pub fn keep_reading(&mut self, machine: u32, number: usize) {
+        self.begin_page(machine, number);
+        let reader = &mut self.world.readers.all[number];
+        (reader.is_driven, reader.machine) = (true, Some(MachineId(machine)));
+    }
+
+    pub fn is_reading(&self, number: usize) -> bool {
+        self.world.readers.all[number].is_driven
+    }
+
     /// Waits for that page, and reads the others. The rows are `KEY=VALUE`, with spaces between.
     #[track_caller]
     pub fn await_pages(&mut self, machine: u32, number: usize) -> Result<String, SnapshotFailure> {

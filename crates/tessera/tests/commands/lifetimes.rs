@@ -87,7 +87,8 @@ fn an_export_has_the_living_rows_of_a_cluster_that_was_restored_without_outcomes
     )
     .unwrap();
     tessera(&format!("import {} --to {}", file.display(), imported.url)).succeeds();
-    let founders = Founders::start(3, &imported);
+    let accepted = |_| format!("--archives {},{}", imported.url, place.url);
+    let founders = Founders::named(&["m0", "m1", "m2"], &imported, accepted);
     founders.restore(&imported, "").succeeds();
     let run = |line: &str| tessera(&format!("{line} --json --addr {}", founders.address(0))).succeeds();
     run(&format!("backup start --to {} --tick 200ms", place.url));
@@ -117,8 +118,9 @@ fn a_restore_with_a_longer_retention_brings_no_row_back() {
     let (dev, place) = (Dev::start("--nodes 3 --ranges 1 --retention 1min"), Place::folder());
     dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
     dev.spawn(["txn", "put-for 1ms brief 1", "put kept 2"]).wait().succeeds();
-    eventually("the row has gone", || (dev.run("scan").succeeds() == "kept\t2").then_some(()));
+    eventually("the row has gone", || (keys(&dev.json("scan")["entries"]) == ["kept"]).then_some(()));
     let (at, founders) = (time(&dev.json("backup now")["at"]), Founders::start(3, &place));
     founders.restore(&place, &format!("--at {at} --retention 7d")).succeeds();
-    assert_eq!(tessera(&format!("scan --addr {}", founders.address(0))).succeeds(), "kept\t2");
+    let scan = tessera(&format!("scan --json --addr {}", founders.address(0))).succeeds();
+    assert_eq!(keys(&lines_of(&scan)[0]["entries"]), ["kept"]);
 }

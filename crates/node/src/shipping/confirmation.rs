@@ -31,12 +31,14 @@ pub(super) fn review_last_copies(
     shipment: &mut Shipment,
 ) -> tessera_archive::Result<Regions> {
     let Some(from) = oldest(&shipment.last_copies) else { return Ok(Regions::default()) };
-    let wanted = archive.wants_from(from)?.into_iter().map(|it| Region { span: it.span, times: it.times });
-    let lacked = shipment.last_copies.intersect(&wanted.collect());
+    let (wanted, first) = match wanted_since(link, archive, from) {
+        // A damaged object must not keep later writes out.
+        Err(error) if !error.is_of_access() => (shipment.last_copies.clone(), Some(Timestamp(0))),
+        found => found?,
+    };
+    let lacked = shipment.last_copies.intersect(&wanted);
     let needless = shipment.last_copies.without(&lacked);
-    // Each log begins at its own time, and no reader needs those before the first base.
-    let first = archive.debts(link.since)?.oldest_of(&[]);
-    for Region { span, times } in lacked.iter().filter(|it| Timestamp(0) < first && first < it.times.end) {
+    for Region { span, times } in lacked.iter().filter(|it| first.is_some_and(|first| first < it.times.end)) {
         tracing::warn!(
             from = %times.start,
             to = %times.end,
@@ -46,6 +48,17 @@ pub(super) fn review_last_copies(
     }
     shipment.confine(&shipment.regions().without(&needless), archive.period());
     Ok(needless)
+}
+
+/// With the time of the first base, if there is one. Each log begins at its own time, and no reader needs those before that.
+fn wanted_since(
+    link: &Link,
+    archive: &Archive,
+    from: Timestamp,
+) -> tessera_archive::Result<(Regions, Option<Timestamp>)> {
+    let wanted = archive.wants_from(from)?.into_iter().map(|it| Region { span: it.span, times: it.times });
+    let first = archive.debts(link.since)?.oldest_of(&[]);
+    Ok((wanted.collect(), (first > Timestamp(0)).then_some(first)))
 }
 
 fn oldest(regions: &Regions) -> Option<Timestamp> {

@@ -14,7 +14,7 @@ use clap::{Arg, Command};
 use toml::{Table, Value};
 
 use crate::exit::Exit;
-use crate::input::as_utf8;
+use crate::input::{NOT_TEXT, as_utf8};
 
 pub const VARIABLE: &str = "TESSERA_CONFIG";
 const DEFAULT_DATA_DIR: &str = "TESSERA_DEFAULT_DATA_DIR";
@@ -67,7 +67,13 @@ fn flag(arguments: impl Iterator<Item = OsString>) -> Option<OsString> {
 }
 
 fn with_defaults(mut command: Command, path: &Path) -> Result<Command> {
-    for (key, value) in io::read_to_string(as_utf8(File::open(path)?))?.parse::<Table>()? {
+    let text = match io::read_to_string(as_utf8(File::open(path)?)) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            bail!("it is {NOT_TEXT}; save it as UTF-8")
+        }
+        text => text?,
+    };
+    for (key, value) in text.parse::<Table>()? {
         let find =
             |command: &Command| command.get_arguments().find(|flag| flag.get_long() == Some(&key)).cloned();
         let common = find(&command);

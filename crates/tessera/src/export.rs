@@ -3,8 +3,10 @@
 pub mod draft;
 pub mod frame;
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -65,8 +67,11 @@ struct Wanted {
 
 pub async fn run(Args { source, out, wanted }: Args) -> Result<()> {
     let draft = out.filter(|path| path != "-").as_deref().map(Draft::create).transpose()?;
+    let leaves_nothing = Arc::new(AtomicBool::new(draft.is_none() && wanted.after.is_none()));
+    let lacks_header = leaves_nothing.clone();
     let work = source.read(move |archive, counts| {
         let at = wanted.at.map_or_else(|| newest(archive), Ok)?;
+        lacks_header.store(false, Relaxed);
         note(format_args!("exporting at {}", time::with_age(at)));
         let Some(draft) = draft else {
             counts.resume_with(format_args!("--at {at} --after KEY_OF_THE_LAST_WHOLE_ROW"));
@@ -76,7 +81,11 @@ pub async fn run(Args { source, out, wanted }: Args) -> Result<()> {
         };
         draft.fill(|file| write(archive, at, &wanted, file, counts)).inspect(|()| tell_of_the_end(counts))
     });
-    work.await
+    work.await.inspect_err(|_| {
+        if leaves_nothing.load(Relaxed) && !io::stdout().is_terminal() {
+            _ = to_stdout(|stdout| Ok(write_frame(stdout, Frame::ExportFailed {})?));
+        }
+    })
 }
 
 fn tell_of_the_end(counts: &Counts) {
@@ -106,7 +115,8 @@ fn write(
     // were ahead, and lets no new id expire if the cluster's were.
     let outcomes_since = cut.horizon().max(at.min(time::now()));
     // Without a calendar, this machine's clock must keep a cut at which the cluster's were ahead from losing rows.
-    let age = despite_deletions(|| archived_age(archive, at))?.unwrap_or(Age(at.min(time::now())));
+    let archived_age = despite_deletions(|| archived_age(archive, at))?;
+    let age = archived_age.unwrap_or(Age(at.min(time::now())));
     let (mut sums, mut line) = (Sums::default(), String::new());
     for row in cut {
         match row? {
@@ -131,7 +141,8 @@ fn write(
             (Cell::Outcome(_), _) => {}
         }
     }
-    write_frame(to, Frame::ExportEnd(sums.trailer(has_outcomes.then_some(outcomes_since))))?;
+    let repeated = archived_age.filter(|_| !has_outcomes).map(|_| at);
+    write_frame(to, Frame::ExportEnd(sums.trailer(has_outcomes.then_some(outcomes_since), repeated)))?;
     Ok(to.flush()?)
 }
 

@@ -1,10 +1,14 @@
 //! Text that users hand to a command.
 
-use std::io::Read;
+use std::io::{BufReader, Read};
 
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::UTF_8;
+use encoding_rs_rw::DecodingReader;
 
-/// The same text in UTF-8 and without a byte order mark, if it begins with one. Other bytes pass unchanged.
+/// What a command says if reading fails with `InvalidData`.
+pub const NOT_TEXT: &str = "not text in UTF-8, nor in UTF-16 with a byte order mark";
+
+/// The same text in UTF-8 and without a byte order mark. A read fails at the first bytes that are no text.
 pub fn as_utf8(file: impl Read) -> impl Read {
-    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file)
+    DecodingReader::new(BufReader::with_capacity(256 << 10, file), UTF_8.new_decoder())
 }

@@ -6,12 +6,14 @@ use anyhow::Result;
 
 use super::step::Step;
 use crate::exit::Exit;
-use crate::input::as_utf8;
+use crate::input::{NOT_TEXT, as_utf8};
 
 /// Skips blank lines and comments.
 pub fn read(file: impl Read) -> Result<Vec<Step>> {
     let text = io::read_to_string(as_utf8(file)).map_err(|error| match error.kind() {
-        ErrorKind::InvalidData => Exit::Invalid.because("the steps are not text in UTF-8; save them as that"),
+        ErrorKind::InvalidData => {
+            Exit::Invalid.because(format!("the steps are {NOT_TEXT}; save them as UTF-8"))
+        }
         _ => error.into(),
     })?;
     let mut steps = vec![];

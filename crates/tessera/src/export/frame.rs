@@ -14,6 +14,8 @@ pub enum Frame {
     Export(Header),
     Outcome(Outcome),
     ExportEnd(Trailer),
+    /// It stands for an export that did not get as far as its header, which would otherwise not be missed among others.
+    ExportFailed {},
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,9 @@ pub struct Trailer {
     /// The export has the outcome of every id from this time on. `None` if it has no outcomes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcomes_since: Option<Nanos>,
+    /// The header's time once more, since without outcomes that alone keeps paid ids from running again. Since cluster version 11.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at: Option<Nanos>,
 }
 
 fn is_zero(hash: &[u8; 16]) -> bool {
@@ -101,10 +106,17 @@ impl Sums {
         self.outcomes_hash = self.outcomes_hash.wrapping_add(u128::from_be_bytes(trailer.outcomes_hash));
     }
 
-    pub fn trailer(self, outcomes_since: Option<Timestamp>) -> Trailer {
+    pub fn trailer(self, outcomes_since: Option<Timestamp>, at: Option<Timestamp>) -> Trailer {
         let [hash, outcomes_hash] = [self.hash, self.outcomes_hash].map(u128::to_be_bytes);
         let Self { rows, outcomes, .. } = self;
-        Trailer { rows, hash, outcomes, outcomes_hash, outcomes_since: outcomes_since.map(Nanos) }
+        Trailer {
+            rows,
+            hash,
+            outcomes,
+            outcomes_hash,
+            outcomes_since: outcomes_since.map(Nanos),
+            at: at.map(Nanos),
+        }
     }
 }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::os::fd::AsFd;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tessera_archive::Import;
 use tessera_model::Timestamp;
 
@@ -14,12 +15,14 @@ use super::line::{self, Line};
 use crate::backup::{Counts, time};
 use crate::exit::Exit;
 use crate::export::frame::{Nanos, Sums};
-use crate::input::as_utf8;
+use crate::input::{NOT_TEXT, as_utf8};
 use crate::output::{count, escape, note};
 
 /// Timestamps stay ahead for long after the clocks were wrong. But a cluster orders every transaction after its rows'
 /// versions, so those must leave it room.
 const LEAD_MAX: Duration = Duration::from_hours(100 * 365 * 24);
+/// Earlier versions were made up by whoever wrote the file.
+const YEAR_2001: Timestamp = Timestamp(1_000_000_000_000_000_000);
 const ROWS_SHOWN: usize = 3;
 const BYTES_SHOWN: usize = 60;
 const IF_EDITED: &str =
@@ -28,19 +31,26 @@ const IF_RESUMED: &str = "Before you resume an export, drop all that follows its
 
 pub fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
     let unreadable = |error| Exit::Invalid.because(format!("cannot read {}: {error}", file.display()));
-    let input: Box<dyn Read> = if file == Path::new("-") {
-        Box::new(io::stdin())
+    let opened = if file == Path::new("-") {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
     } else {
-        Box::new(File::open(file).map_err(unreadable)?)
+        File::open(file)
     };
-    let (mut input, mut text) = (BufReader::with_capacity(256 << 10, as_utf8(input)), Vec::new());
+    let opened = opened.map_err(unreadable)?;
+    let (mut input, mut text) = (BufReader::with_capacity(256 << 10, as_utf8(&opened)), Vec::new());
     let (latest, mut exports, mut shown) = (time::now() + LEAD_MAX, Exports::default(), 0);
-    while input.by_ref().take(line::BYTES_MAX as u64 + 1).read_until(b'\n', &mut text).map_err(unreadable)?
-        > 0
-    {
+    loop {
+        let parsed = match input.by_ref().take(line::BYTES_MAX as u64 + 1).read_until(b'\n', &mut text) {
+            Ok(0) => break,
+            Ok(_) => Line::parse(&text, latest),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(anyhow!(
+                "it is {NOT_TEXT}, or is cut short within a character; save the file as UTF-8, or unpack it if it is compressed"
+            )),
+            Err(error) => return Err(unreadable(error)),
+        };
         let number = counts.add_input();
-        let wrong = |why| Exit::Invalid.because(format!("line {number}: {why:#}; nothing was written"));
-        let line = Line::parse(&text, latest).map_err(wrong)?;
+        let line = parsed
+            .map_err(|why| Exit::Invalid.because(format!("line {number}: {why:#}; nothing was written")))?;
         exports.add(&line);
         match line {
             Line::Row { key, value, version, expiry } => {
@@ -56,8 +66,18 @@ pub fn read(file: &Path, import: &mut Import, counts: &Counts) -> Result<()> {
         text.clear();
     }
     exports.check().map_err(|why| Exit::Invalid.because(format!("{why}. Nothing was written")))?;
-    exports.describe_to(import);
+    exports.describe_to(import, last_written(&opened));
     Ok(())
+}
+
+/// Whatever the file holds was read from its cluster before this time.
+fn last_written(file: &File) -> Timestamp {
+    let modified = file.metadata().ok().filter(|it| it.is_file()).and_then(|it| it.modified().ok());
+    let since_1970 = modified.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    // Some tools give every file the time 0.
+    let plausible =
+        since_1970.map(|age| Timestamp(0) + age).filter(|time| (YEAR_2001..time::now()).contains(time));
+    plausible.unwrap_or_else(time::now)
 }
 
 /// Much plain text, such as `1000`, is base64 too, and only its writer can tell which was meant.
@@ -80,6 +100,9 @@ struct Exports {
     times: Vec<Timestamp>,
     /// One for each trailer.
     outcomes_since: Vec<Option<Timestamp>>,
+    /// Those of the headers, as trailers repeat them.
+    repeated_times: Vec<Timestamp>,
+    newest_version: Option<Timestamp>,
     promised: Sums,
     /// Rows without a version are no export's, and may be added to one.
     found: Sums,
@@ -93,11 +116,13 @@ impl Exports {
             Line::Header(header) => self.times.push(header.at.0),
             Line::Row { key, value, version, expiry } => {
                 self.has_rows = true;
+                self.newest_version = self.newest_version.max(version.map(|version| version.at));
                 version.inspect(|&version| self.found.add_row(key, value, version, *expiry));
             }
             Line::Outcome(id, record) => self.found.add_outcome(id, record),
             Line::Trailer(trailer) => {
                 self.promised.add_trailer(trailer);
+                self.repeated_times.extend(trailer.at.map(|Nanos(time)| time));
                 self.outcomes_since.push(trailer.outcomes_since.map(|Nanos(time)| time));
             }
         }
@@ -127,17 +152,25 @@ impl Exports {
             )
         } else if found.outcomes_hash != promised.outcomes_hash {
             bail!("the outcomes are not those that were exported, since their hash differs. Export it again")
+        } else if self.repeated_times.iter().any(|at| !self.times.contains(at)) {
+            bail!("a header's time is not the one that was exported. Export it again")
         }
         Ok(())
     }
 
-    fn describe_to(self, import: &mut Import) {
+    fn describe_to(self, import: &mut Import, last_written: Timestamp) {
+        // The newest row does not tell the time of the cut, since later transactions may have left none of these rows.
+        if self.times.is_empty() && (self.newest_version >= Some(YEAR_2001) || self.found.outcomes > 0) {
+            import.reach(last_written);
+        }
         let times = BTreeSet::from_iter(self.times);
         if times.len() > 1 {
             note("warning: the exports are of different times, so a transaction may be half in them");
         }
         times.last().inspect(|&&at| import.reach(at));
         let all: Option<Vec<_>> = self.outcomes_since.into_iter().collect();
-        all.into_iter().flatten().max().inspect(|&since| import.has_outcomes_since(since));
+        // It is in no hash. But no export names an earlier time than its header's, unless that was still to come.
+        let least = times.last().map(|&at| at.min(time::now())).unwrap_or_default();
+        all.into_iter().flatten().max().inspect(|&since| import.has_outcomes_since(since.max(least)));
     }
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use data_encoding::BASE64_MIME;
 use hex::FromHex;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tessera_api::checked_key;
 use tessera_model::{Expiry, Key, RequestId, Timestamp, Uuid, VALUE_BYTES_MAX, Version};
 use tessera_protocol::disk::is_outcome_row;
@@ -35,10 +36,11 @@ struct Fields<'a> {
     value: Option<Text<'a>>,
     value_text: Option<Text<'a>>,
     version: Option<Text<'a>>,
-    expires_unix_ms: Option<u64>,
+    expires_unix_ms: Option<serde_json::Value>,
     export: Option<Header>,
     outcome: Option<Box<Outcome>>,
     export_end: Option<Box<Trailer>>,
+    export_failed: Option<IgnoredAny>,
 }
 
 impl Line {
@@ -66,6 +68,7 @@ impl Line {
             export,
             outcome,
             export_end,
+            export_failed,
         } = serde_json::from_slice(text).map_err(|error| {
             let hint = ", as when an export was cut short, or `jq` without -c has spread a row over lines";
             blame(
@@ -73,6 +76,10 @@ impl Line {
                 error.to_string().replace(" at line 1 ", " at ") + if error.is_eof() { hint } else { "" },
             )
         })?;
+        ensure!(
+            export_failed.is_none(),
+            "an export has failed here, so its rows are missing. Export them again"
+        );
         let is_row = [&key, &key_text, &value, &value_text, &version].iter().any(|field| field.is_some())
             || expires_unix_ms.is_some();
         match (export, outcome, export_end, is_row) {
@@ -105,9 +112,7 @@ impl Line {
 
 /// Why a line is no JSON. The way in which the file was saved comes first.
 fn blame(text: &[u8], otherwise: String) -> anyhow::Error {
-    if str::from_utf8(text).is_err_and(|error| error.error_len().is_some()) {
-        anyhow!("it is not text in UTF-8; save the file as that, or unpack it if it is compressed")
-    } else if text.contains(&0) {
+    if text.contains(&0) {
         anyhow!("it has zero bytes, as in UTF-16 without a byte order mark, or where a crash has left a hole")
     } else if text.contains(&b'\r') {
         anyhow!("it has a carriage return (CR) without a line feed; save the file with LF or CRLF line ends")
@@ -132,8 +137,15 @@ fn bytes(name: &str, base64: Option<Text>, text: Option<Text>) -> Result<Vec<u8>
 }
 
 /// Seconds that were taken for milliseconds would delete the row at once.
-fn expiry_of(unix_ms: u64) -> Result<Expiry> {
+fn expiry_of(number: serde_json::Value) -> Result<Expiry> {
     const YEAR_2001_UNIX_MS: u64 = 1_000_000_000_000;
+    // A float of this size is exact only to about a microsecond.
+    let whole = number.as_f64().filter(|ms| *ms >= 0.0 && (ms - ms.round()).abs() < 0.002);
+    let unix_ms = whole
+        .context(
+            "`expires_unix_ms` must be a whole number of milliseconds since 1970; round it, or leave it out",
+        )?
+        .round() as u64;
     ensure!(
         unix_ms == 0 || (YEAR_2001_UNIX_MS..=Expiry::UNIX_MS_MAX).contains(&unix_ms),
         "`expires_unix_ms` is not between the years 2001 and 2262; give it in milliseconds, or leave it out"

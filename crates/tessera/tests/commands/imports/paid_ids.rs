@@ -160,6 +160,33 @@ fn a_wait_for_writes_is_told_beforehand_and_in_the_result_and_force_comes_too_la
     founders.restore(&place, "--force").fails(4, "empty their data folders");
 }
 
+fn import_written_at(import: &Place, lines: &str, since_1970: Duration) -> Ended {
+    let path = import.0.path().join("lines");
+    std::fs::write(&path, lines).unwrap();
+    std::fs::File::open(&path).unwrap().set_modified(UNIX_EPOCH + since_1970).unwrap();
+    tessera(&format!("import {} --to {}", path.display(), import.url()))
+}
+
+/// The cluster may have run any id since its newest row was written, such as one that deleted another row.
+#[test]
+fn old_rows_in_a_new_file_without_a_header_let_no_id_run_that_was_ahead() {
+    let (import, rested) = (Place::new(), UNIX_EPOCH.elapsed().unwrap() - Duration::from_mins(62));
+    let ahead = id_in(59);
+    import.import(line("acct/bob", "60", rested.as_nanos() as u64)).succeeds();
+    Restored::from(&import, "").refuses(&ahead);
+}
+
+#[test]
+fn a_changed_time_in_a_header_or_a_trailer_lets_no_paid_id_run_again() {
+    let (archive, import) = (Place::new(), Place::new());
+    let (_dev, [timely, _]) = paid(&archive);
+    let some = archive.run("export --prefix acct/").succeeds();
+    import.import(some.replacen(r#""at":"1"#, r#""at":"0"#, 1)).fails(2, "a header's time is not the one");
+    let whole = archive.run("export").succeeds();
+    import.import(whole.replace(r#""outcomes_since":"1"#, r#""outcomes_since":"0"#)).succeeds();
+    Restored::from(&import, "").refuses(&timely);
+}
+
 #[test]
 fn rows_that_have_rested_for_an_hour_or_have_no_versions_are_restored_without_a_warning() {
     let rested = UNIX_EPOCH.elapsed().unwrap() - Duration::from_mins(62);
@@ -168,7 +195,7 @@ fn rows_that_have_rested_for_an_hour_or_have_no_versions_are_restored_without_a_
         r#"{"key_text":"acct/bob","value_text":"60"}"#.into(),
     ] {
         let import = Place::new();
-        assert!(!import.import(file).stderr.contains("warning"));
+        assert!(!import_written_at(&import, &file, rested).stderr.contains("warning"));
         let new = Restored::from(&import, "");
         new.pays_at_once();
         let said = new.said + &import.run("export").stderr + &import.run("backup verify").succeeds();

@@ -86,3 +86,30 @@ fn a_file_that_cannot_be_read_is_refused_with_the_cause() {
         place.import(file).fails(2, reason);
     }
 }
+
+#[test]
+fn damaged_utf16_is_refused_with_its_line() {
+    let rows =
+        "{\"key_text\":\"a\",\"value_text\":\"\"}\n{\"key_text\":\"b\u{1f600}\",\"value_text\":\"\"}\n";
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let whole = in_utf16(rows, order);
+        for lost in [0xD83D, 0xDE00].map(order) {
+            let file = Vec::from_iter(whole.chunks(2).filter(|unit| *unit != lost).flatten().copied());
+            Place::new().import(file).fails(2, "line 2: it is not text in UTF-8, nor in UTF-16");
+        }
+        Place::new().import(&whole[..whole.len() - 1]).fails(2, "cut short within a character");
+    }
+}
+
+#[test]
+fn an_expiry_is_any_whole_number() {
+    let row = |ms: &str| format!(r#"{{"key_text":"a","value_text":"","expires_unix_ms":{ms}}}"#);
+    for ms in ["4807383135123", "4807383135123.0", "4807383135123.000000", "4.807383135123e12"] {
+        let place = Place::new();
+        place.import(row(ms)).succeeds();
+        assert!(place.run("export").succeeds().contains(r#""expires_unix_ms":4807383135123}"#), "{ms}");
+    }
+    for ms in ["4807383135123.5", "-1", r#""4807383135123""#] {
+        Place::new().import(row(ms)).fails(2, "`expires_unix_ms` must be a whole number");
+    }
+}

@@ -96,6 +96,14 @@ fn an_export_with_other_rows_than_its_trailer_counts_is_refused() {
 }
 
 #[test]
+fn an_export_that_fails_before_its_header_is_missed_among_others() {
+    let ((place, _), copy) = (with_short_rows(8), Place::new());
+    let script =
+        "(rows --prefix 0; mv archive away; rows --prefix 1; mv away archive; rows --prefix 2) > file";
+    copy.import(export_by(&place, script)).fails(2, "an export has failed here");
+}
+
+#[test]
 fn a_whole_export_without_rows_is_imported() {
     let ((place, _), copy) = (with_short_rows(1), Place::new());
     assert_eq!(copy.import(place.run("export --prefix none").stdout).succeeds(), r#"{"at":"6","rows":0}"#);

@@ -41,7 +41,7 @@ An import of a cluster with 446,000 rows and 174,000 outcomes took 3.8, 4.7 and 
 without them, on three cores with the four nodes. With a node killed meanwhile, it made an archive of the same hash.
 Rows with versions from a jump of the clocks and no header now need `--force`.
 
-**Limits.** Without a header, the cut is known only by the newest row. So the id of a later transaction that left no row,
+**Limits.** The first [is closed since](../bugs/a-paid-id-runs-again-after-an-import-without-a-header.md). Without a header, the cut is known only by the newest row. So the id of a later transaction that left no row,
 such as a delete, can run again if it was ahead. Rows whose versions were removed pass for rows from elsewhere.
 
 **Tests.** `imports/paid_ids.rs` resends such ids after each kind of import and `init --restore`.

@@ -149,6 +149,8 @@ pub enum Change {
         to: Timestamp,
         counts_from: Timestamp,
     },
+    /// Ids up to this time may run although they are far ahead of the clocks. Only coordinators propose it. Since version 11.
+    AdmitIds(Timestamp),
 }
 
 /// The cluster as a candidate found it. An application that was delayed no longer matches, so it
@@ -331,6 +333,7 @@ impl Draft {
             Change::Disk(node, bytes) => self.set_room(node, |room| room.disk_bytes = Some(bytes)),
             Change::Condition(node, condition) => self.set_room(node, |room| room.condition = condition),
             Change::Gather(ref key, gatherers) => self.map.set_gatherers(key, gatherers),
+            Change::AdmitIds(until) => self.admit_ids(until),
             Change::Quota(ref caller, quota) => self.map.set_quota(caller, quota),
             Change::Capacity(node, capacity) => self.set_room(node, |room| room.capacity = Some(capacity)),
             Change::Readdress { node, ref peer_address, ref client_address } => {

@@ -3,11 +3,12 @@
 //! Each stage is one epoch, so the command that drives them can be stopped anywhere, and two commands cannot both choose.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_model::{AttemptId, Epoch, GenerationId, NodeId, Opaque, RangeId, Span, Timestamp};
 
-use crate::{Map, Nodes, Range};
+use crate::{Change, Map, Nodes, Range};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
@@ -55,6 +56,18 @@ pub struct Recovery {
     /// Some transaction stands in other ranges without its outcome, so its id could run again.
     pub has_lost_outcomes: bool,
     pub(crate) kept_until: Timestamp,
+}
+
+/// D5: an id that is further ahead of its coordinator's clock runs only once the map admits it.
+pub const UNNOTED_ID_LEAD: Duration = Duration::from_secs(30);
+
+/// What is known of the ids that were further ahead than that. Their outcomes may be lost, and nothing else tells of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EarlyIds {
+    /// None of them is this late.
+    pub until: Timestamp,
+    /// That time as it was at each of the recoveries, by its report.
+    pub at_recoveries: Vec<(u128, Timestamp)>,
 }
 
 /// The stages of a recovery, in order.
@@ -133,14 +146,37 @@ impl Map {
     #[inline]
     pub fn may_have_lost_outcome(&self, home: &[u8], time: Timestamp) -> bool {
         self.recoveries().iter().any(|it| {
-            it.has_lost_outcomes && time < it.at && it.ranges.iter().any(|(span, _)| span.contains(home))
+            it.has_lost_outcomes
+                && time < self.end_of_ids(it)
+                && it.ranges.iter().any(|(span, _)| span.contains(home))
         })
+    }
+
+    /// Above all ids that had run in several ranges before the recovery.
+    pub fn end_of_ids(&self, recovery: &Recovery) -> Timestamp {
+        let all = self.header.extension.v11.iter().flat_map(|v11| &v11.early_ids.at_recoveries);
+        all.filter(|(report, _)| *report == recovery.report).map(|it| it.1).fold(recovery.at, Ord::max)
+    }
+
+    /// Above all ids that have run far ahead of the clocks while there was an archive.
+    pub fn end_of_early_ids(&self) -> Timestamp {
+        self.header.extension.v11.as_ref().map_or(Timestamp(0), |v11| v11.early_ids.until)
+    }
+
+    /// The change that must be made before an id of this time may run. Ids that are close together need the same.
+    #[inline]
+    pub fn admission_of_id(&self, time: Timestamp, now: Timestamp) -> Option<Change> {
+        let is_needed = time > now + UNNOTED_ID_LEAD
+            && time >= self.end_of_early_ids()
+            && self.archive().is_some()
+            && self.version().has_early_ids();
+        is_needed.then(|| Change::AdmitIds(time.round_down(UNNOTED_ID_LEAD) + UNNOTED_ID_LEAD))
     }
 
     /// Older ids may have run although the rows have no outcome for them. A cluster that is made of those rows must refuse them.
     pub fn has_all_outcomes_since(&self) -> Timestamp {
         let lossy = self.recoveries().iter().filter(|recovery| recovery.has_lost_outcomes);
-        lossy.map(|recovery| recovery.at).fold(self.expired_before(), Ord::max)
+        lossy.map(|recovery| self.end_of_ids(recovery)).fold(self.expired_before(), Ord::max)
     }
 
     /// Where each lost range is to be founded anew: in as many regions and zones as the fit members have, and then on the

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_model::{Epoch, NodeId};
 
 use crate::ages::Stalls;
+use crate::loss::EarlyIds;
 use crate::quotas::Quotas;
 use crate::{
     ArchiveSetting, AutoLimits, Change, HotKey, Loss, Map, Recovery, Refusal, Restored, Revoked, Settings,
@@ -135,12 +136,13 @@ pub(crate) struct V11 {
     /// The first epoch of this version.
     pub since: Epoch,
     pub stalls: Stalls,
+    pub early_ids: EarlyIds,
 }
 
 impl V11 {
     /// As a new cluster has it, and one that has just been upgraded.
     pub fn since(since: Epoch) -> Self {
-        Self { since, stalls: Stalls::default() }
+        Self { since, early_ids: EarlyIds::default(), stalls: Stalls::default() }
     }
 }
 

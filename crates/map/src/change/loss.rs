@@ -65,7 +65,11 @@ impl Draft {
                 list.sort_unstable();
             }
         }
-        let loss = Loss { since: map.epoch(), nodes: silent.into_iter().collect(), ..loss };
+        loss.nodes = silent.into_iter().collect();
+        // A second command with the same nodes leaves the first one's questions valid.
+        if map.loss().is_none_or(|earlier| **earlier != loss) {
+            loss.since = map.epoch();
+        }
         if loss.generations.is_empty() { Err(Refusal::NothingLost) } else { Ok(loss) }
     }
 
@@ -103,10 +107,20 @@ impl Draft {
             self.put(Range::resting(range, first, past_moves));
             self.guess_usage(range, map.gauge(lost.id).usage);
         }
-        let recovery =
-            Recovery { report, at, ranges, has_lost_outcomes, kept_until: at.max(map.vouched_time()) };
+        let kept_until = at.max(map.vouched_time()).max(map.end_of_early_ids());
+        let recovery = Recovery { report, at, ranges, has_lost_outcomes, kept_until };
+        for ids in self.map.header.extension.v11.iter_mut().map(|v11| &mut v11.early_ids) {
+            ids.at_recoveries.retain(|(report, _)| map.recoveries().iter().any(|it| it.report == *report));
+            ids.at_recoveries.push((report, ids.until));
+        }
         let v10 = self.map.header.extension.v10.as_mut().ok_or(Refusal::Outdated)?;
         (v10.loss, v10.recoveries) = (None, map.recoveries().iter().cloned().chain([recovery]).collect());
+        Ok(())
+    }
+
+    pub(super) fn admit_ids(&mut self, until: Timestamp) -> Result<(), Refusal> {
+        let v11 = self.map.header.extension.v11.as_mut().filter(|v11| v11.early_ids.until < until);
+        v11.ok_or(Refusal::Outdated)?.early_ids.until = until;
         Ok(())
     }
 

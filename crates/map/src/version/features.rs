@@ -93,4 +93,8 @@ features! {
     has_confirmed_slices since V11;
     /// An archive's object that holds a form which some release cannot read says so in its head.
     has_second_archive_format since V11;
+    /// A recovery's plan may leave a share to wait for the word of a healthy range.
+    has_open_settlements since V11;
+    /// The map bounds the ids that have run far ahead of the clocks, so that a recovery can refuse them.
+    has_early_ids since V11;
 }

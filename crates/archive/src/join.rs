@@ -31,8 +31,14 @@ impl Sealed {
 pub struct Joiner {
     /// All of one period.
     small: Vec<Listed>,
-    /// Objects that a joined one repeats, and since when.
-    repeated: VecDeque<(Instant, Vec<String>)>,
+    repeated: VecDeque<Repeated>,
+}
+
+/// Objects that a joined one repeats.
+struct Repeated {
+    since: Instant,
+    joined: String,
+    names: Vec<String>,
 }
 
 impl Joiner {
@@ -44,23 +50,25 @@ impl Joiner {
         let due = if is_due { std::mem::take(&mut self.small) } else { Vec::new() };
         let is_small = object.bytes < SMALL_BYTES && !object.name.starts_with(name::IDLE);
         self.small.extend(is_small.then_some(object));
-        let repeated = archive.join(due)?;
-        self.repeated.extend((!repeated.is_empty()).then(|| (Instant::now(), repeated)));
-        while let Some((_, names)) = self.repeated.pop_front_if(|it| it.0.elapsed() >= archive.period()) {
-            archive.wait(archive.bucket.delete(names))?;
+        self.repeated.extend(archive.join(due)?);
+        while let Some(it) = self.repeated.pop_front_if(|it| it.since.elapsed() >= archive.period()) {
+            // A recovery may have given this writer up. One that does so later finds the joined object, and keeps it.
+            if !archive.fences()?.shut_out(&it.joined) {
+                archive.wait(archive.bucket.delete(it.names))?;
+            }
         }
         Ok(())
     }
 }
 
 impl Archive {
-    /// Returns the names of the objects whose slices are now all in a new one.
-    fn join(&self, objects: Vec<Listed>) -> Result<Vec<String>> {
+    /// Returns the objects whose slices are now all in a new one.
+    fn join(&self, objects: Vec<Listed>) -> Result<Option<Repeated>> {
         let mut slices = self.slices(objects, &mut Err)?;
         let mut names: Vec<_> = slices.iter().map(|slice| slice.object.name.clone()).collect();
         names.sort_unstable();
         names.dedup();
-        let Some(last) = slices.last().filter(|_| names.len() > 1) else { return Ok(Vec::new()) };
+        let Some(last) = slices.last().filter(|_| names.len() > 1) else { return Ok(None) };
         let mut joined = self.slice_writer(last.object.origin);
 
         slices.sort_by_cached_key(|it| {
@@ -78,7 +86,8 @@ impl Archive {
             let readers = filled.map(|it| (it.section.bytes(), self.read_all(&it.object, it.section)));
             joined.copy(Slice { region, resumed: run[0].resumed, digest }, ahead(readers))?;
         }
-        self.put(&mut joined.finish()?)?;
-        Ok(names)
+        let mut joined = joined.finish()?;
+        self.put(&mut joined)?;
+        Ok(Some(Repeated { since: Instant::now(), joined: joined.name().into(), names }))
     }
 }

@@ -48,6 +48,19 @@ fn joined_objects_give_the_same_cuts_and_feed_as_the_small_ones() {
 }
 
 #[test]
+fn a_writer_that_is_shut_out_deletes_none_of_its_objects_that_count() {
+    let ((_folder, archive), mut joiner) = (fresh(), Joiner::default());
+    base(0).write(&archive, &[]);
+    let mut ship_from = |times: std::ops::Range<u64>| {
+        times.step_by(10).for_each(|at| ship_and_join(&archive, &mut joiner, &tick(at)).unwrap())
+    };
+    ship_from(0..50);
+    archive.fence(&[node(1).writer], Timestamp(50)).unwrap();
+    ship_from(50..250);
+    assert_eq!(restorable(&archive), vec![0..=50]);
+}
+
+#[test]
 fn a_join_bridges_no_gap() {
     let ((folder, archive), mut joiner) = (fresh(), Joiner::default());
     base(0).write(&archive, &[]);

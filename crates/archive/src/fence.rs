@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
-use tessera_model::{NodeId, Timestamp};
+use tessera_model::{Key, NodeId, Span, Timestamp};
 
 use crate::bucket::Listed;
 use crate::format::head::Part;
 use crate::format::name;
+use crate::read::tiling::Piece;
 use crate::region::span_of;
 use crate::{Archive, NoteKind, Region, Result};
 
@@ -74,6 +75,21 @@ impl Archive {
         fences.collect::<Result<_>>().map(Fences)
     }
 
+    /// What is left of the pieces without those keys and times for which a recovery has stored slices of its own. The
+    /// listing of their slices has read the notes.
+    pub(crate) fn without_replaced(&self, mut pieces: Vec<Piece>) -> Vec<Piece> {
+        let fences = self.read_fences.0.lock().unwrap_or_else(PoisonError::into_inner);
+        for recovered in fences.values().flat_map(|fence| &fence.recovered) {
+            let is_replaced = |it: &mut Piece| {
+                it.slice.object.origin.writer != NodeId(0) && !it.region.intersect(recovered).is_empty()
+            };
+            for Piece { slice, region } in Vec::from_iter(pieces.extract_if(.., is_replaced)) {
+                pieces.extend(region.without(recovered).map(|region| Piece { slice: slice.clone(), region }));
+            }
+        }
+        pieces
+    }
+
     /// From now on, no new object of these nodes counts if it ends after this time. It can be stopped and called again.
     pub fn fence(&self, writers: &[NodeId], after: Timestamp) -> Result<()> {
         for is_final in [false, true] {
@@ -93,6 +109,15 @@ impl Archive {
 
     pub(crate) fn note_recovered(&self, recovered: Vec<Region>, has_lost_outcomes: bool) -> Result<()> {
         self.put_fence(&Fence { recovered, has_lost_outcomes, ..Fence::default() })
+    }
+
+    /// The transactions that have lost their outcomes in these regions may have had ids up to this time, which is beyond them.
+    pub fn note_lost_ids(&self, recovered: &[Region], until: Timestamp) -> Result<()> {
+        let ahead = recovered.iter().filter(|region| region.times.end < until);
+        let Some(start) = ahead.map(|region| region.times.start).min() else { return Ok(()) };
+        // It names no keys, so it only raises the horizon.
+        let span = Span { start: Key::default(), end: Key::default() };
+        self.note_recovered(vec![Region { span, times: start..until }], true)
     }
 
     fn put_fence(&self, fence: &Fence) -> Result<()> {

@@ -3,22 +3,46 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use rangemap::{RangeMap, RangeSet};
 use tessera_model::{Cell, Key, RequestId, Row, Span, Timestamp, Uuid};
 
 use crate::read::feed::Stretch;
-use crate::region::span_of;
-use crate::{Archive, Origin, Region, Result, Transaction, Write, cells_of};
+use crate::region::{divide, keys_of, span_of};
+use crate::{Archive, Error, GapKind, Origin, Region, Result, Transaction, Write, cells_of};
 
 impl Archive {
     /// The spans' keys, each from where its slices end. It fails unless all of them can be restored at that time.
+    ///
+    /// Slices that follow a gap do not count, unless a base leads up to them. Their values have writes that nobody can list.
     pub fn ends(&self, spans: &[Span]) -> Result<Vec<Region>> {
-        let wanted = self.wants_from(self.newest()?)?;
-        let mut ends = Vec::new();
-        for span in spans {
-            let open = wanted.iter().filter(|it| it.times.end == Timestamp::MAX && it.span.overlaps(span));
-            ends.extend(open.map(|it| Region { span: it.span.intersect(span), times: it.times.clone() }));
+        let newest = self.newest()?;
+        let (wanted, mut ends) = (self.wants_from(newest)?, RangeMap::new());
+        let within = |spans: &[Span], it: &Region| {
+            let ours = spans.iter().filter(|span| span.overlaps(&it.span));
+            Vec::from_iter(ours.map(|span| (keys_of(&it.span.intersect(span)), it.times.start)))
+        };
+        let (open, gaps): (Vec<_>, _) = wanted.iter().partition(|it| it.times.end == Timestamp::MAX);
+        ends.extend(open.into_iter().flat_map(|it| within(spans, it)));
+        let coverage = self.survey(newest, &mut Err, |_, _, _| Ok(()))?;
+        // The earliest comes last, and so prevails.
+        for (keys, start) in gaps.into_iter().rev().flat_map(|it| within(spans, it)) {
+            for (keys, end) in
+                Vec::from_iter(divide(&ends, &keys).into_iter().map(|(keys, end)| (keys, end.copied())))
+            {
+                let span = Span { start: keys.start.clone(), end: keys.end.clone() };
+                let later = coverage.breaks(&Region { span: span.clone(), times: start..Timestamp::MAX });
+                let was_resumed = later.into_iter().any(|gap| gap.kind != GapKind::NoSlices);
+                match end.filter(|_| !was_resumed).map(|end| self.confirm(&[span], end)) {
+                    Some(Err(Error::Gap(_))) => ends.insert(keys, start),
+                    confirmed => confirmed.unwrap_or(Ok(()))?,
+                }
+            }
         }
-        ends.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+        let ends = Vec::from_iter(ends.into_iter().flat_map(|(keys, start)| {
+            let span = Span { start: keys.start, end: keys.end };
+            let ours = spans.iter().map(move |it| it.intersect(&span)).filter(|it| !it.is_empty());
+            ours.map(move |span| Region { span, times: start..Timestamp::MAX })
+        }));
         for start in BTreeSet::from_iter(ends.iter().map(|end| end.times.start)) {
             let spans = ends.iter().filter(|end| end.times.start == start).map(|end| end.span.clone());
             self.confirm(&Vec::from_iter(spans), start)?;
@@ -26,11 +50,23 @@ impl Archive {
         Ok(ends)
     }
 
-    /// Above all that any part of these keys may have.
-    pub fn end_of_parts(&self, spans: &[Span]) -> Result<Timestamp> {
+    /// Writes of other keys that it lacks although it has later ones, from the time on at which these keys' slices end.
+    pub fn gap_beside(&self, spans: &[Span]) -> Result<Option<Region>> {
+        let Some(from) = self.ends(spans)?.iter().map(|end| end.times.start).min() else { return Ok(None) };
+        let mut others = RangeSet::from_iter([keys_of(&Span::data())]);
+        spans.iter().for_each(|span| others.remove(keys_of(span)));
+        let is_a_gap = |it: &Region| it.times.end != Timestamp::MAX && others.overlaps(&keys_of(&it.span));
+        Ok(self.wants_from(from)?.into_iter().find(is_a_gap))
+    }
+
+    /// Above all that any part or slice of these keys may have.
+    pub fn end_of_objects(&self, spans: &[Span]) -> Result<Timestamp> {
+        let wanted = self.wants_from(self.newest()?)?.into_iter();
+        let ends =
+            wanted.filter(|it| spans.iter().any(|span| span.overlaps(&it.span))).map(|it| it.times.start);
         let parts = self.parts(Timestamp::MAX, &mut Err)?;
         let ours = parts.iter().filter(|part| spans.iter().any(|span| span.overlaps(&span_of(&part.cells))));
-        Ok(ours.map(|part| part.to.next()).max().unwrap_or_default())
+        Ok(ours.map(|part| part.to).chain(ends).map(Timestamp::next).max().unwrap_or_default())
     }
 
     /// Those of the keys that have a row in the cut.

@@ -26,6 +26,18 @@ impl Region {
         Self { span: self.span.intersect(&other.span), times: intersect(&self.times, &other.times) }
     }
 
+    /// The two must overlap.
+    pub(crate) fn without(&self, other: &Self) -> impl Iterator<Item = Self> + use<> {
+        let (Self { span, times }, both) = (self.clone(), self.intersect(other));
+        let sides = [
+            Self { span: Span { end: both.span.start.clone(), ..span.clone() }, times: times.clone() },
+            Self { span: Span { start: both.span.end.clone(), ..span }, times: times.clone() },
+            Self { span: both.span.clone(), times: times.start..both.times.start },
+            Self { span: both.span, times: both.times.end..times.end },
+        ];
+        sides.into_iter().filter(|side| !side.is_empty())
+    }
+
     /// For a message to someone who may not read all keys. A base's parts begin at whichever rows come next.
     pub fn hide_keys(&mut self) {
         self.span = Span { start: Key::default(), end: Key::default() };

@@ -14,6 +14,15 @@ pub fn is_stricken(map: &Map, route: &Route) -> bool {
     map.loss().is_some_and(|loss| route.iter().any(|&generation| loss.has(generation)))
 }
 
+/// D3: a recovery's plan may have overruled the share's parts, so no client is answered by them. The map may have leapt
+/// past the whole recovery.
+#[inline]
+pub fn may_be_settled(map: &Map, share: &Share) -> bool {
+    is_stricken(map, &share.route)
+        || map.recoveries().last().is_some_and(|it| share.id.attempt.time < it.at)
+            && map.electorate(share.id.generation).is_none()
+}
+
 /// D3: no holder had the share pending. So if it has committed, each living voter has applied it, and R13 can end it.
 /// One that had heard it to be invalid has it pending again after a restart.
 pub fn is_left_out(map: &Map, share: &Share) -> bool {
@@ -62,7 +71,8 @@ pub struct Knowledge {
 pub struct Settlement {
     /// The hub of a star needs no other range for that (S1), and is left to find it.
     pub decision: Option<Decision>,
-    /// One for the share's own generation, or at a hub one for the riders of each lost spoke.
+    /// One for the share's own generation, or at a hub one for the riders of each lost spoke. Since cluster version 11 a
+    /// share may have none, and then waits for the word of a healthy range.
     pub rulings: Vec<(GenerationId, Ruling)>,
 }
 

@@ -9,73 +9,15 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessera_map::Map;
-use tessera_model::{AttemptId, Cell, Expiry, Key, RequestId, Row, Span, Timestamp, Value, Verdict, Version};
+use tessera_model::{AttemptId, Cell, Expiry, Key, RequestId, Row, Timestamp, Value, Verdict, Version};
 use tessera_protocol::backup::{Region, Regions};
 use tessera_protocol::disk::{keys_written, verdict_of};
-use tessera_protocol::loss::{LogPage, rerun, sum};
+use tessera_protocol::loss::{rerun, sum};
 use tessera_protocol::message::Share;
 
+use crate::archived::{Archived, Beside, Transaction};
+use crate::logs::{Logged, Logs};
 use crate::settle::{Dropped, Evidence, rider_id};
-
-/// What the draft reads.
-pub trait Archived {
-    type Error;
-
-    /// Those of these keys that have a row in the cut at this time.
-    fn rows(&self, keys: &BTreeSet<Key>, at: Timestamp) -> Result<Vec<(Key, Row)>, Self::Error>;
-
-    /// Those of these ids that have an outcome there.
-    fn recorded(&self, ids: &BTreeSet<RequestId>, at: Timestamp) -> Result<Vec<RequestId>, Self::Error>;
-
-    /// Whatever the slices have of the transactions of these times, in the order of their versions.
-    fn each_transaction(
-        &self,
-        times: Range<Timestamp>,
-        take: impl FnMut(Transaction),
-    ) -> Result<(), Self::Error>;
-}
-
-#[derive(Default)]
-pub struct Transaction {
-    pub version: Version,
-    pub outcome: Option<(RequestId, Value)>,
-    pub writes: Vec<(Key, Option<Value>, Expiry)>,
-}
-
-/// What the survivors have applied of the lost keys. Each has every earlier write to a key that it has written, but for tallies.
-#[derive(Default)]
-pub struct Logs {
-    writes: BTreeMap<Version, BTreeMap<Cell, Logged>>,
-    unbroken: Vec<Span>,
-}
-
-enum Logged {
-    Row(Option<Row>),
-    /// A replica's sum depends on which other tallies it had.
-    Delta(i64),
-}
-
-impl Logs {
-    /// Give it all pages of one node's log, and the keys of which that node doubts its rows. Returns false, and takes nothing, if
-    /// the node has yet to ship some, or its log has lost writes between two pages.
-    pub fn add(&mut self, pages: &[LogPage], doubted: &[Span]) -> bool {
-        if pages.iter().any(|page| page.will_ship(doubted) || page.unbroken != pages[0].unbroken) {
-            return false;
-        }
-        let trusted = |span: &&Span| !doubted.iter().any(|other| other.overlaps(span));
-        let spans =
-            Vec::from_iter(pages.iter().take(1).flat_map(|page| &page.unbroken).filter(trusted).cloned());
-        for (version, write) in pages.iter().flat_map(|page| &page.writes).flat_map(|it| it.by_transaction())
-        {
-            if spans.iter().any(|span| span.contains(write.cell.key())) {
-                let logged = write.delta.map_or_else(|| Logged::Row(write.row()), Logged::Delta);
-                self.writes.entry(version).or_default().insert(write.cell.to_cell(), logged);
-            }
-        }
-        self.unbroken.extend(spans);
-        true
-    }
-}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Draft {
@@ -122,7 +64,8 @@ impl Draft {
     }
 }
 
-/// The archive must lack exactly the `lost` regions of the times from the earliest of them on. They all end at the same time.
+/// The archive must have all but the `lost` regions of the times from the earliest of them on. They all end at the same time.
+/// Whatever it has within them is passed over.
 pub fn draft<A: Archived>(
     map: &Map,
     archive: &A,
@@ -132,6 +75,7 @@ pub fn draft<A: Archived>(
 ) -> Result<Draft, A::Error> {
     let times = lost.iter().map(|it| it.times.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
     let times = times.unwrap_or_default();
+    let archive = &Beside { archive, lost: Regions::from_iter(lost.to_vec()) };
     let mut drafter = Drafter::new(map, lost, evidence, logs, &times);
     for (at, keys) in drafter.needed_keys(lost) {
         drafter.rows.extend(archive.rows(&keys, at)?);
@@ -183,7 +127,11 @@ impl<'a> Drafter<'a> {
         logs: Logs,
         times: &Range<Timestamp>,
     ) -> Self {
-        let (regions, Logs { writes: mut logged, unbroken }) = (Regions::from_iter(lost.to_vec()), logs);
+        let regions = Regions::from_iter(lost.to_vec());
+        let settled = map.loss().into_iter().flat_map(|loss| &loss.plan.settlements);
+        let settled = BTreeSet::from_iter(settled.map(|((_, it), _)| (it.time, it.coordinator)));
+        let (mut logged, unbroken) =
+            logs.join(|it| evidence.dropped.contains_key(it) && settled.contains(&(it.time, it.coordinator)));
         logged.retain(|version, writes| {
             writes.retain(|cell, _| regions.contains(cell.key(), version.at));
             !writes.is_empty()

@@ -7,8 +7,12 @@
 //! draft    from the survivors' logs and bodies, the writes that the archive lacks, and what is then torn
 //! ```
 
+mod archived;
 mod draft;
+mod logs;
 mod settle;
 
-pub use draft::{Archived, Completed, Draft, Logs, Standing, Torn, Transaction, draft};
+pub use archived::{Archived, Transaction};
+pub use draft::{Completed, Draft, Standing, Torn, draft};
+pub use logs::Logs;
 pub use settle::{Dropped, Evidence, Hearing};

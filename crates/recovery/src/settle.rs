@@ -1,13 +1,17 @@
 //! How each stricken share ends (D3). It is kept if anyone knows its ruling or can work that out, and else writes nothing.
+//!
+//! One replica may have a wrong row, so two of each healthy range must bear the ruling out. The second may be unable to evaluate
+//! the share before the plan has ended an earlier one. The ruling is then *conditional* on that range: its replicas apply it
+//! only if their own rows allow that, and all else follows what they do.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessera_map::{Loss, Plan};
+use tessera_map::{Loss, Map, Plan};
 use tessera_model::{AttemptId, GenerationId, Key, Opaque, RequestId, Timestamp, Version};
 use tessera_protocol::loss::{
-    Knowledge, Question, Ruling, Settlement, Testimony, rule_on_parts, rule_on_star_parts,
+    Knowledge, Question, Ruling, Settlement, Testimony, refutes, rule_on_parts, rule_on_star_parts,
 };
 use tessera_protocol::message::{Bar, Decision, Share, ShareId};
 
@@ -74,7 +78,7 @@ impl Hearing {
     }
 
     /// Whatever an earlier plan of this loss has settled stays so. The plan lacks the hash of the new evidence.
-    pub fn settle(&self, loss: &Loss) -> (Plan, Evidence) {
+    pub fn settle(&self, map: &Map, loss: &Loss) -> (Plan, Evidence) {
         let mut settlements = BTreeMap::from_iter(loss.plan.settlements.iter().cloned());
         let mut evidence = Evidence::default();
         for share in self.pending.values() {
@@ -83,22 +87,31 @@ impl Hearing {
             let is_gone = case.known.iter().any(|it| it.id == id && it.is_gone);
             let is_lost = loss.has(id.generation);
             let (mut settlement, mut rulings) = (Settlement::default(), Vec::new());
+            let is_direct = !share.route.has_spokes() && !share.route.is_spoke();
             let is_healthy_hub = share.route.has_spokes() && !is_lost;
             for group in groups(share).into_iter().filter(|(spoke, _)| !is_healthy_hub || loss.has(*spoke)) {
-                let ruling = case.ruling(&group);
-                match case.decision.zip(ruling.clone()) {
+                let (ruling, condition) = case.ruling(&group).unzip();
+                let condition = condition.flatten();
+                match case.decision.zip(ruling.clone().filter(|_| condition.is_none())) {
                     Some((Decision::Commit(at), ruling)) => rulings.push((group.1.clone(), at, ruling)),
                     _ if case.decision == Some(Decision::Invalid) || is_gone && !is_lost => {}
                     _ => group.1.clone().for_each(|rider| evidence.drop(share, rider)),
                 }
-                settlement.rulings.push((group.0, ruling.unwrap_or(Ruling::Barred(Bar::Stale))));
+                let ruling = ruling.unwrap_or(Ruling::Barred(Bar::Stale));
+                match condition.filter(|&it| it != id.generation && is_direct && !is_lost) {
+                    Some(awaited) if map.version().has_open_settlements() => {
+                        // The replicas that are to second it may not even have the share yet.
+                        let theirs = Settlement { decision: case.decision, rulings: vec![(awaited, ruling)] };
+                        settlements.entry((awaited, id.attempt)).or_insert_with(|| encode(&theirs));
+                    }
+                    _ => settlement.rulings.push((group.0, ruling)),
+                }
             }
             settlement.decision = case.decision.or((!is_healthy_hub).then_some(Decision::Invalid));
             if is_lost {
                 evidence.held.push(Held { share: share.clone(), rulings });
             } else if !is_gone {
-                let bytes = postcard::to_stdvec(&settlement).expect("it can be encoded");
-                settlements.insert((id.generation, id.attempt), Opaque::new(bytes));
+                settlements.insert((id.generation, id.attempt), encode(&settlement));
             }
         }
         let (at, settlements) = (self.latest.max(loss.plan.at), settlements.into_iter().collect());
@@ -106,8 +119,14 @@ impl Hearing {
     }
 }
 
+fn encode(settlement: &Settlement) -> Opaque {
+    Opaque::new(postcard::to_stdvec(settlement).expect("it can be encoded"))
+}
+
 /// All that bears on one share.
 struct Case<'a> {
+    loss: &'a Loss,
+    pending: &'a BTreeMap<ShareId, Share>,
     share: &'a Share,
     known: &'a [Knowledge],
     /// What earlier plans say of the shares on its route.
@@ -116,7 +135,7 @@ struct Case<'a> {
 }
 
 impl<'a> Case<'a> {
-    fn of(hearing: &'a Hearing, loss: &Loss, share: &'a Share) -> Self {
+    fn of(hearing: &'a Hearing, loss: &'a Loss, share: &'a Share) -> Self {
         let known = hearing.known.get(&share.id.attempt).map_or(&[][..], Vec::as_slice);
         let all = &loss.plan.settlements;
         let ids = all.iter().filter(|((_, attempt), _)| *attempt == share.id.attempt);
@@ -126,32 +145,82 @@ impl<'a> Case<'a> {
             }));
         let decision =
             settled.iter().find_map(|it| it.decision).or_else(|| known.iter().find_map(|it| it.decision));
-        Self { share, known, settled, decision }
+        Self { loss, pending: &hearing.pending, share, known, settled, decision }
     }
 
-    fn ruling(&self, (generation, riders): &Group) -> Option<Ruling> {
+    /// With the generation on which it is conditional, if any.
+    fn ruling(&self, (generation, riders): &Group) -> Option<(Ruling, Option<GenerationId>)> {
         let route = &self.share.route;
         // In a star, the hub's rulings and parts are of all riders, and a spoke's only of its own.
         let first = route.first_rider();
         let hub = (route.has_spokes() || route.is_spoke())
             .then(|| (route[0], first + riders.start..first + riders.end));
-        let concerns = |other: GenerationId| hub.is_none() || other == *generation;
-        let settled = self.settled.iter().flat_map(|it| &it.rulings).find(|(other, _)| concerns(*other));
-        let heard = |is_applied: bool| {
-            self.known.iter().filter(|it| it.is_applied == is_applied).find_map(|it| match &hub {
-                Some((hub, riders)) if it.id.generation == *hub => {
-                    Some(it.ruling.as_ref()?.slice(riders.clone()))
-                }
-                _ => it.ruling.clone().filter(|_| concerns(it.id.generation)),
-            })
+        let mut settled = self.settled.iter().flat_map(|it| &it.rulings);
+        if let Some((_, ruling)) = settled.find(|(other, _)| hub.is_none() || other == generation) {
+            return Some((ruling.clone(), None));
+        }
+        let sides = match &hub {
+            Some(hub) => vec![hub.clone(), (*generation, 0..riders.len())],
+            None => Vec::from_iter(route.iter().map(|&it| (it, riders.clone()))),
         };
-        let part = |of| self.known.iter().filter(|it| it.id.generation == of).find_map(|it| it.part.as_ref());
+        let voices = Vec::from_iter(self.known.iter().filter_map(|known| {
+            let (_, riders) = sides.iter().find(|(side, _)| *side == known.id.generation)?;
+            Some(Voice { known, share: self.pending.get(&known.id), riders: riders.clone() })
+        }));
+        let of = |side: GenerationId| voices.iter().filter(move |it| it.known.id.generation == side);
+        let part = |side| {
+            let parts = Vec::from_iter(of(side).filter_map(|it| it.known.part.as_ref()));
+            parts.iter().copied().rev().max_by_key(|part| parts.iter().filter(|other| *other == part).count())
+        };
         let worked_out = || match &hub {
             Some((hub, riders)) => Some(rule_on_star_parts(part(*hub)?, riders.clone(), part(*generation)?)),
             None => Some(rule_on_parts(&route.iter().map(|&it| part(it)).collect::<Option<Vec<_>>>()?)),
         };
-        let ruling = settled.map(|(_, ruling)| ruling.clone());
-        ruling.or_else(|| heard(true)).or_else(|| heard(false)).or_else(worked_out)
+        let judge = |ruling: Ruling| {
+            let mut doubted = Vec::new();
+            for &(side, _) in &sides {
+                // W2: a replica applies a ruling only once two of each other range have borne it out.
+                if voices.iter().any(|it| it.known.id.generation != side && it.has_applied(&ruling)) {
+                    continue;
+                }
+                let count = |says| of(side).filter(|it| it.bears_out(&ruling) == Some(says)).count();
+                if self.loss.has(side) {
+                    (count(false) == 0).then_some(())?;
+                } else if count(true) < 2 {
+                    doubted.push(side);
+                }
+            }
+            (doubted.len() < 2).then_some((ruling, doubted.pop()))
+        };
+        let heard = |is_applied| voices.iter().filter(move |it| it.known.is_applied == is_applied);
+        let rulings = heard(true).chain(heard(false)).filter_map(Voice::ruling).chain(worked_out());
+        rulings.filter_map(judge).min_by_key(|(_, condition)| condition.is_some())
+    }
+}
+
+/// What one replica says of one group of riders.
+struct Voice<'a> {
+    known: &'a Knowledge,
+    /// Unless all replicas of its range have applied that.
+    share: Option<&'a Share>,
+    riders: Range<usize>,
+}
+
+impl Voice<'_> {
+    fn ruling(&self) -> Option<Ruling> {
+        Some(self.known.ruling.as_ref()?.slice(self.riders.clone()))
+    }
+
+    fn has_applied(&self, ruling: &Ruling) -> bool {
+        self.known.is_applied && self.ruling().as_ref() == Some(ruling)
+    }
+
+    /// `None` if it has found nothing from its own rows.
+    fn bears_out(&self, ruling: &Ruling) -> Option<bool> {
+        if self.known.is_applied {
+            return Some(self.ruling()? == *ruling);
+        }
+        Some(!refutes(self.share?, self.known.part.as_ref()?, self.riders.clone(), ruling))
     }
 }
 

@@ -8,7 +8,7 @@ use tessera_model::{
     Answer, Cell, Guard, Key, Operation, Request, RequestId, Row, Test, Timestamp, Transaction, Uuid, Value,
     Verdict, Version,
 };
-use tessera_recovery::Draft;
+use tessera_recovery::{Draft, Torn};
 
 use crate::breach::{Breach, Checked};
 use crate::dice::Dice;
@@ -87,12 +87,15 @@ impl Books {
         let (mut expected, mut faults) = (BTreeMap::<_, i64>::new(), Vec::new());
         for Transfer { request, legs } in &self.transfers {
             let runs = Vec::from_iter(legs.iter().map(|(_, receipt, _)| number(receipt)));
-            legs.iter()
-                .zip(&runs)
-                .for_each(|(leg, runs)| *expected.entry(&leg.0).or_default() += leg.2 * runs);
-            let is_listed = torn().any(|torn| {
+            let listed = torn().find(|torn| {
                 torn.id == request.id || torn.standing.iter().any(|it| legs.iter().any(|leg| leg.1 == it.key))
             });
+            let is_listed = listed.is_some();
+            // A boundary may lie between an account and its receipt, and then only the list says which of them stands.
+            for ((account, _, change), &runs) in legs.iter().zip(&runs) {
+                let stands = |torn: &Torn| torn.standing.iter().any(|it| it.key == *account);
+                *expected.entry(account).or_default() += change * listed.map_or(runs, |it| stands(it).into());
+            }
             let is_older = |(_, receipt, _): &(Key, Key, i64)| {
                 let row = rows.get(&Cell::Value(receipt.clone()));
                 row.is_some_and(|row| {
@@ -103,7 +106,9 @@ impl Books {
                 && legs.iter().any(is_older);
             let keys = || legs.iter().map(|leg| &leg.0).chain(request.id.iter().map(|id| &id.home));
             let guarded = || request.guards.iter().map(|guard| &guard.key);
-            let may_be_lost = |it: &Version| keys().chain(guarded()).any(|key| is_unseen(key, it.at));
+            let receipts = || legs.iter().map(|leg| &leg.1).filter(|_| is_listed);
+            let may_be_lost =
+                |it: &Version| keys().chain(guarded()).chain(receipts()).any(|key| is_unseen(key, it.at));
             let versions = confirmed.get(&request.id.as_ref()).into_iter().flatten();
             faults.extend(
                 match runs.iter().min().zip(runs.iter().max()) {

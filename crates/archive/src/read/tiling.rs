@@ -88,7 +88,7 @@ impl Archive {
     /// Pieces that cover as much of the region as these slices do, in the order of their starts.
     pub(crate) fn tile(&self, slices: &[Arc<Stored<Slice>>], region: &Region) -> Result<Vec<Piece>> {
         let (mut picked, repeats) =
-            pick(slices.iter().filter_map(|slice| Piece::of(slice, region)).collect());
+            pick(self.without_replaced(slices.iter().filter_map(|slice| Piece::of(slice, region)).collect()));
         let mut ours = self.digests(repeats.iter().map(|repeat| &repeat.picked));
         let mut theirs = self.digests(repeats.iter().flat_map(|repeat| &repeat.others));
         for repeat @ Repeat { picked, others } in &repeats {

@@ -124,3 +124,40 @@ fn a_cut_that_may_have_a_transaction_without_its_outcome_has_the_recovery_as_its
         }
     }
 }
+
+#[test]
+fn the_slices_that_follow_a_gap_in_the_lost_keys_give_way_to_the_recovered_ones() {
+    let (_folder, archive) = fresh();
+    before_the_loss(&archive);
+    ship(&archive, 3, upper(30..60), &[put(35, "z", "after the gap")]);
+    let spans = [upper(0..1).span];
+    assert_eq!(
+        (end_of_the_lost_keys(&archive), archive.end_of_objects(&spans).unwrap()),
+        (20, Timestamp(61))
+    );
+    assert_eq!(archive.gap_beside(&spans).unwrap(), None);
+
+    archive.put_recovered(node(0), &[upper(20..150)], &[put(40, "y", "2")], false).unwrap();
+    assert_eq!(given(&mut follower(&archive, 10, 0)).unwrap(), [15, 40]);
+    assert_eq!((restorable(&archive), problems(&archive)), (vec![10..=150], vec![]));
+    assert_eq!(cut(&archive, 150).unwrap(), [put(40, "y", "2"), put(15, "z", "1")].map(|it| row(&it)));
+}
+
+#[test]
+fn a_gap_in_the_other_keys_is_found_beforehand() {
+    let (_folder, archive) = fresh();
+    before_the_loss(&archive);
+    let ([lacked, _], [later, _]) = (halves(150..160), halves(160..170));
+    ship(&archive, 3, later, &[]);
+    assert_eq!(archive.gap_beside(&[upper(0..1).span]).unwrap(), Some(lacked));
+}
+
+#[test]
+fn a_cut_after_a_recovery_refuses_the_lost_ids_of_fast_clocks() {
+    let (_folder, archive) = fresh();
+    before_the_loss(&archive);
+    archive.note_lost_ids(&[upper(20..150)], Timestamp(900)).unwrap();
+    archive.put_recovered(node(0), &[upper(20..150)], &[], true).unwrap();
+    let horizon = |at| archive.plan(&[Span::data()], Timestamp(at)).unwrap()[0].horizon.0;
+    assert_eq!(([20, 150].map(horizon), restorable(&archive)), ([0, 900], vec![10..=150]));
+}

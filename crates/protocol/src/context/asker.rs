@@ -16,6 +16,8 @@ pub(crate) enum Asker {
 impl Context {
     #[inline]
     pub fn answer(&mut self, asker: Asker, reply: Reply) {
+        // The node may have stood still since it took the request.
+        let reply = if self.has_lease() { reply } else { Err(Failure::Unknown) };
         match asker {
             Asker::Client(ticket) => self.output.replies.push((ticket, reply)),
             Asker::Origin(origin, call) => {

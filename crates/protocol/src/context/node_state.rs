@@ -33,6 +33,7 @@ pub(crate) struct NodeState {
     pub stranded: Vec<(RangeId, Plight)>,
     /// The peers that were probed, and have neither answered nor been found quiet. Each has the time of the last look at it.
     pub probed: VecDeque<(Instant, NodeId)>,
+    pub(super) leased_until: Instant,
     pub(super) disturbed_at: Instant,
     pub(super) resumed_at: Instant,
     pub(super) cpu: CpuBudget,
@@ -55,6 +56,7 @@ impl NodeState {
             spilling_bytes: 0,
             stranded: vec![],
             probed: VecDeque::new(),
+            leased_until: now,
             disturbed_at: now,
             resumed_at: now,
             cpu: CpuBudget::default(),

@@ -16,7 +16,7 @@ mod snapshots;
 
 use std::time::Duration;
 
-/// Timing affects speed, never answers.
+/// Timing affects speed, and but for the lease never answers.
 #[derive(Clone, Debug)]
 pub struct Timing {
     /// About how long a peer may take to answer before something seems wrong. Most other times are
@@ -52,6 +52,8 @@ pub struct Timing {
     pub compare_all: Duration,
     /// How often a node compares its hottest keys.
     pub compare_hot: Duration,
+    /// How long a node answers clients after it has last heard from the system range (D6). A recovery goes by the default.
+    pub lease: Duration,
 }
 
 impl Default for Timing {
@@ -73,6 +75,7 @@ impl Default for Timing {
             learner: ms(10_000),
             compare_all: Duration::from_secs(7 * 24 * 60 * 60),
             compare_hot: ms(60_000),
+            lease: ms(40_000),
         }
     }
 }

@@ -8,7 +8,7 @@
 
 use std::iter;
 
-use tessera_map::Map;
+use tessera_map::{Change, Map};
 use tessera_model::{Failure, ID_LEAD_MAX};
 
 use crate::Body;
@@ -30,6 +30,13 @@ pub(super) fn restrain_after_loss(map: &Map, request: &mut Body) {
 
 pub(super) fn may_be_lost(map: &Map, claim: &Claim) -> bool {
     map.may_have_lost_outcome(claim.home, claim.uuid.time())
+}
+
+/// What the map must say before the id may run, so that a recovery can tell how far ahead a lost one may have been.
+#[inline]
+pub(super) fn admission(context: &Context, claim: &Claim) -> Option<Change> {
+    let change = context.map.admission_of_id(claim.uuid.time(), context.clock.time());
+    change.filter(|_| matches!(claim.intent, Intent::Run(_)))
 }
 
 fn recall(claim: Claim) -> Body {

@@ -15,7 +15,7 @@ impl Member {
             self.replicas.follow_loss(&mut self.context);
             self.sync_map();
         }
-        self.replicas.install_recovered_copies(&mut self.context, &mut self.backup.recovered_copies);
+        self.replicas.install_recovered_copies(&mut self.context, &mut self.backup.recovered_copies, true);
     }
 
     /// `None` until no restart can make it forget the loss of that epoch, and so go on with an attempt that it has told of.
@@ -32,6 +32,6 @@ impl Member {
         let earlier = copies.extract_if(.., |earlier| earlier.span == copy.span);
         self.context.output.bulk.extend(earlier.map(|earlier| BulkWork::Discard(earlier.id)));
         copies.push(copy);
-        self.replicas.install_recovered_copies(&mut self.context, copies);
+        self.replicas.install_recovered_copies(&mut self.context, copies, false);
     }
 }

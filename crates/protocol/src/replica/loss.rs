@@ -8,6 +8,7 @@
 //! (R13).
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tessera_map::Loss;
 use tessera_model::AttemptId;
@@ -16,15 +17,16 @@ use super::Replica;
 use super::floors::Closed;
 use super::records::{Record, Work};
 use crate::context::Context;
-use crate::format::attempt::{Decision, Route, Ruling, Share, ShareId};
+use crate::format::attempt::{Bar, Decision, Part, Route, Ruling, Share, ShareId};
 use crate::format::loss::{Knowledge, Settlement, Testimony, is_stricken};
+use crate::order::agreement::{self, Own};
 
 /// Without its body, any attempt may be stricken.
 fn awaits_plan(loss: &Loss, route: Option<&Route>) -> bool {
     !loss.unsettled.is_empty() && route.is_none_or(|route| route.iter().any(|&it| loss.is_unsettled(it)))
 }
 
-/// Gives the share the plan's ruling, and returns false while it must not run.
+/// Gives the share the plan's ruling, unless its own rows refute that, and returns false while it must not run.
 #[inline]
 pub(super) fn may_run(context: &Context, share: &Share, work: &mut Work) -> bool {
     context.map.loss().is_none_or(|loss| may_run_under(context, loss, share, work))
@@ -36,14 +38,26 @@ fn may_run_under(context: &Context, loss: &Loss, share: &Share, work: &mut Work)
         return false;
     }
     let Some(settlement) = Settlement::of(loss, share.id) else { return true };
+    let part = work.execution.part().filter(|_| agreement::is_needed(&context.map, share));
+    let planned = |generation, riders| {
+        let ruling = settlement.ruling(generation)?;
+        let is_refuted = part.is_some_and(|part| refutes(share, part, riders, &ruling));
+        Some(if is_refuted { Ruling::Barred(Bar::Stale) } else { ruling })
+    };
     work.ruling = if share.route.has_spokes() {
         let heard = |riders| work.ruling.as_ref().map(|ruling: &Ruling| ruling.slice(riders));
-        let given = |spoke, riders| settlement.ruling(spoke).or_else(|| heard(riders));
+        let given = |spoke, riders: Range<usize>| planned(spoke, riders.clone()).or_else(|| heard(riders));
         work.siblings.star_ruling(context, share, work.own(share), given)
     } else {
-        settlement.ruling(share.id.generation)
+        planned(share.id.generation, 0..share.body.rider_count()).or_else(|| work.ruling.clone())
     };
     true
+}
+
+/// Whether a replica's part of the share rules out this ruling on some of its riders.
+pub fn refutes(share: &Share, part: &Part, riders: Range<usize>, ruling: &Ruling) -> bool {
+    let (first, part) = (riders.start, &part.slice(riders));
+    agreement::refutes(Own { share, first, part }, ruling)
 }
 
 impl Replica {

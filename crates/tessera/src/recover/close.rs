@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use tessera_archive::Archive;
-use tessera_map::{Change, Map, Plan, Stage};
+use tessera_map::{Change, Map, Plan, Stage, UNNOTED_ID_LEAD};
 use tessera_model::{NodeId, Timestamp};
+use tessera_protocol::Timing;
 use tessera_protocol::loss::Question;
 use tessera_recovery::Hearing;
 
 use super::members::{of_all, running, speakers};
-use super::{advance, keep, loss_of, on_archive};
+use super::prepare::check_archive;
+use super::refound::founders;
+use super::{advance, keep, loss_of};
 use crate::cluster::Cluster;
 use crate::exit::Exit;
 use crate::output::{count, note, some_of};
@@ -22,7 +25,7 @@ pub async fn close(cluster: &mut Cluster, archive: &Archive, names: &[String]) -
         let advice = format!("finish it with `tessera range recover --accept {hash:032x}`");
         return Err(Exit::Refused.because(format!("a report has been accepted; first {advice}")));
     }
-    let runs = running(cluster).await;
+    let runs = running(cluster).await?;
     let (nodes, next) = closed(cluster, names, &runs)?;
     let silent = speakers(cluster).filter(|member| !runs.contains(&member.id) && !nodes.contains(&member.id));
     let silent = BTreeSet::from_iter(silent.map(|member| &member.profile.name));
@@ -40,8 +43,8 @@ pub async fn close(cluster: &mut Cluster, archive: &Archive, names: &[String]) -
             && map.loss().is_some_and(|it| it.generations.len() >= wanted.generations.len())
     };
     if !has_them(&cluster.map) {
-        let spans = Vec::from_iter(next.lost_ranges().map(|range| range.span.clone()));
-        on_archive(archive, move |archive| archive.ends(&spans)).await?;
+        founders(&next, &runs)?;
+        check_archive(archive, &next).await?;
         keep(archive, Timestamp(0), &()).await?;
         note(format_args!("closing ranges {}", some_of(next.lost_ranges().map(|range| range.id))));
         advance(cluster, Stage::Close(nodes.clone()), has_them).await?;
@@ -73,6 +76,19 @@ pub async fn settle(cluster: &mut Cluster, archive: &Archive) -> Result<()> {
     if loss.unsettled.is_empty() {
         return Ok(());
     }
+    note("asking every node to shut the lost nodes out");
+    let first =
+        of_all(cluster, &loss, async |witness| witness.testify(&Question::About(vec![])).await).await?;
+    let closed_at = first.iter().map(|testimony| testimony.latest).max().unwrap_or_default();
+    // D6. The plan's time is then above all that they can have confirmed.
+    let expiry = Timing::default().lease_expiry();
+    note(format_args!("waiting {} s, after which the lost nodes answer no client", expiry.as_secs()));
+    tokio::time::sleep(expiry).await;
+    // Another command may have come further meanwhile.
+    cluster.refresh().await;
+    if cluster.map.loss() != Some(&loss) {
+        return Box::pin(settle(cluster, archive)).await;
+    }
     note("asking every node for the transactions in doubt");
     let hearing = RefCell::new(Hearing::default());
     let hear_all = async |first: Question| {
@@ -89,7 +105,9 @@ pub async fn settle(cluster: &mut Cluster, archive: &Archive) -> Result<()> {
     hear_all(Question::Pending { after: None }).await?;
     let question = hearing.borrow().question();
     hear_all(question).await?;
-    let (mut plan, evidence) = hearing.into_inner().settle(&loss);
+    let (mut plan, evidence) = hearing.into_inner().settle(&cluster.map, &loss);
+    // D5. The wait was longer than that.
+    plan.at = plan.at.max(closed_at + UNNOTED_ID_LEAD);
     let shares = count(plan.settlements.len(), "attempt");
     if plan.weight() > Plan::BYTES_MAX {
         let advice = "restore a new cluster from the archive";

@@ -25,11 +25,15 @@ pub fn speakers(cluster: &Cluster) -> impl Iterator<Item = &Member> {
 }
 
 /// The members that answer as themselves. Another disk may run at a member's address.
-pub async fn running(cluster: &Cluster) -> BTreeSet<NodeId> {
+pub async fn running(cluster: &Cluster) -> Result<BTreeSet<NodeId>> {
     let addresses = BTreeSet::from_iter(speakers(cluster).map(|member| cluster.address_of(member)));
     let request = pb::ConfirmRequest { epoch: cluster.map.epoch().0 };
     let answers = ask_each(addresses, cluster::PATIENCE, async |admin| admin.confirm(request).await).await;
-    answers.into_iter().flatten().map(|answer| NodeId(answer.member)).collect()
+    let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
+    if let Some(denial) = failures.find(|status| status.code() == Code::PermissionDenied) {
+        return Err(Exit::Denied.because(denial.message()));
+    }
+    Ok(answers.into_iter().flatten().map(|answer| NodeId(answer.member)).collect())
 }
 
 pub struct Witness<'a> {

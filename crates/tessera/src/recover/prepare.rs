@@ -81,6 +81,20 @@ pub async fn prepare(cluster: &Cluster, archive: &Archive) -> Result<(u128, Prop
     Ok((hash, kept(archive, hash).await?))
 }
 
+/// Fails if the archive lacks writes that a recovery of this map's lost ranges would need, and that may never come.
+/// A node that has shipped later ones may still ship those, so it waits a while.
+pub async fn check_archive(archive: &Archive, map: &Map) -> Result<()> {
+    let mut patience = Patience::default();
+    loop {
+        let spans = lost_spans(map);
+        let Some(gap) = on_archive(archive, move |archive| archive.gap_beside(&spans)).await? else {
+            return Ok(());
+        };
+        let obstacle = format!("nothing was given up, since the archive lacks the writes to {gap}");
+        patience.wait(&[Region { span: gap.span, times: gap.times }], obstacle).await?;
+    }
+}
+
 fn lost_spans(map: &Map) -> Vec<Span> {
     map.lost_ranges().map(|range| range.span.clone()).collect()
 }
@@ -89,7 +103,7 @@ fn lost_spans(map: &Map) -> Vec<Span> {
 pub async fn lacking(archive: &Archive, map: &Map, loss: &Loss) -> Result<(Timestamp, Vec<Region>)> {
     let spans = lost_spans(map);
     let (ends, read) =
-        on_archive(archive, move |it| Ok((it.ends(&spans)?, it.end_of_parts(&spans)?))).await?;
+        on_archive(archive, move |it| Ok((it.ends(&spans)?, it.end_of_objects(&spans)?))).await?;
     let at = ends.iter().map(|end| end.times.start.next()).fold(loss.plan.at.max(read), Ord::max);
     Ok((at, ends.into_iter().map(|end| Region { span: end.span, times: end.times.start..at }).collect()))
 }

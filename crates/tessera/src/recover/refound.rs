@@ -1,6 +1,6 @@
 //! What follows once an operator has accepted a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -11,7 +11,7 @@ use serde_json::json;
 use tessera_api::{name_of, pb};
 use tessera_archive::{Archive, Origin, Planned, Write};
 use tessera_map::{Map, Nodes, Recovery, Stage};
-use tessera_model::{Expiry, NodeId, Span, Timestamp};
+use tessera_model::{Expiry, NodeId, RangeId, Span, Timestamp};
 use tonic::Code;
 
 use super::members::running;
@@ -38,6 +38,13 @@ pub async fn accept(cluster: &mut Cluster, archive: &Archive, hash: u128, common
     read_back(cluster, archive, &recovery).await?;
     note("waiting until the archive can restore the present");
     let restorable = wait_until_confirmed(cluster, false).await?;
+    let end_of_ids = cluster.map.end_of_ids(&recovery);
+    if recovery.has_lost_outcomes && end_of_ids > time::now() {
+        note(format_args!(
+            "warning: some client's clock ran ahead, so the recovered keys refuse ids from before {} as their home",
+            time::show(end_of_ids)
+        ));
+    }
     let ranges = recovery.ranges.iter().flat_map(|(span, _)| cluster.map.ranges_over(span));
     let ranges = Vec::from_iter(ranges.map(|range| range.id));
     common.print(
@@ -64,7 +71,7 @@ async fn publish(cluster: &mut Cluster, archive: &Archive, hash: u128, proposal:
         if loss.since != proposal.since || lacking(archive, &cluster.map, &loss).await?.1 != proposal.lost {
             return Err(Exit::Refused.because("that report is out of date; write a new one with --lost"));
         }
-        founders(cluster).await?;
+        founders(&cluster.map, &running(cluster).await?)?;
         note("accepting the report");
         let is_accepted = |map: &Map| map.loss().is_some_and(|loss| loss.accepted == Some(hash));
         advance(cluster, Stage::Accept(loss.since, hash), is_accepted).await?;
@@ -84,18 +91,23 @@ async fn publish(cluster: &mut Cluster, archive: &Archive, hash: u128, proposal:
     let has_lost_outcomes = proposal.draft.has_lost_outcomes();
     let archive = &archive
         .writing(tessera_archive::Format::of_cluster(cluster.map.version().has_second_archive_format()));
-    on_archive(archive, move |archive| archive.put_recovered(origin, &regions, &writes, has_lost_outcomes))
-        .await
+    let early_ids = cluster.map.end_of_early_ids();
+    on_archive(archive, move |archive| {
+        if has_lost_outcomes {
+            archive.note_lost_ids(&regions, early_ids)?;
+        }
+        archive.put_recovered(origin, &regions, &writes, has_lost_outcomes)
+    })
+    .await
 }
 
-async fn founders(cluster: &Cluster) -> Result<Vec<(tessera_model::RangeId, Nodes)>> {
-    let runs = running(cluster).await;
+pub fn founders(map: &Map, running: &BTreeSet<NodeId>) -> Result<Vec<(RangeId, Nodes)>> {
     let too_few = "fewer than three nodes answer that could take the ranges; add nodes or cancel a drain, and run this again";
-    cluster.map.founders(|node| runs.contains(&node)).ok_or_else(|| Exit::Refused.because(too_few))
+    map.founders(|node| running.contains(&node)).ok_or_else(|| Exit::Refused.because(too_few))
 }
 
 async fn refound(cluster: &mut Cluster, archive: &Archive, hash: u128, proposal: &Proposal) -> Result<()> {
-    let founders = founders(cluster).await?;
+    let founders = founders(&cluster.map, &running(cluster).await?)?;
     let spans = cluster.map.lost_ranges().map(|range| range.span.clone());
     load(cluster, archive, proposal.at, spans.zip(founders.iter().map(|(_, set)| set.clone())).collect())
         .await?;

@@ -64,7 +64,7 @@ fn in_words(path: &Path, hash: u128, draft: &Draft) -> String {
     if draft.has_lost_outcomes() {
         lines.push(
             "Some torn transactions have lost their ids. So these keys will refuse each earlier id that has no outcome. \
-             An id from a clock that ran ahead may escape that, and its standing writes would then be made again."
+             Before cluster version 11, an id from a clock that ran over 30 s ahead may escape that."
                 .into(),
         );
     }

@@ -1,8 +1,12 @@
 //! D1 to D5: machines 1 and 2 are lost for good. They have held `k0` with 3, while 4 to 6 hold `k1`, and 7 holds nothing.
 
+mod given_up;
+mod witnesses;
+
 use std::time::Duration;
 
-use tessera_model::{Answer, Failure, Key, Operation, Request, Verdict};
+use tessera_map::{Change, Stage};
+use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Transaction, Uuid, Value, Verdict};
 use tessera_protocol::message::{Message, ToShare};
 use tessera_protocol::report::Event;
 use tessera_recovery::Draft;
@@ -255,11 +259,14 @@ fn lose_after_a_copy(pause: Duration) -> Script {
 }
 
 #[test]
-fn the_command_stops_at_a_gap_between_the_slices_of_the_lost_keys() {
+fn the_slices_that_follow_a_gap_in_the_lost_keys_are_replaced() {
     let mut cluster = lose_after_a_copy(LONG / 5);
-    cluster.let_recovery_reach(None);
-    cluster.run_for(LONG * 4);
-    assert!(cluster.recovery_obstacle().is_some_and(|(_, what)| what.contains("a gap")));
+    cluster.let_recovery_reach(Some("drafting"));
+    cluster.run_until(|it| !it.archive_gaps().is_empty());
+    let draft = cluster.recover();
+    assert_eq!((counts(draft), draft.unseen[0].1), ([1, 0, 0], false));
+    assert_eq!(lists(&mut cluster), ["1,", "1,2,"]);
+    cluster.finish_recovered();
 }
 
 #[test]
@@ -373,5 +380,56 @@ fn a_resend_is_not_listed_as_dropped_if_its_id_has_run() {
     cluster.run_for(LONG);
     cluster.lift(delay);
     assert_eq!(counts(cluster.recover()), [0, 0, 0]);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn two_founders_serve_if_the_third_dies_after_its_load() {
+    let mut cluster = cluster(Plan::calm(7, &[&[1, 6, 7], &[3, 4, 5]]));
+    cluster.lose(&[6, 7]);
+    cluster.let_recovery_reach(None);
+    cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(step, _)| step == "loading"));
+    let founders = cluster.map().founders(|node| node.0 < 6).unwrap();
+    let dead = founders[0].1[0].0;
+    cluster.kill(dead);
+    cluster.recover();
+    cluster.commit(4, &["k0", "k1"]);
+    assert_eq!(lists(&mut cluster), ["1,2,", "1,2,"]);
+    cluster.start(dead);
+    cluster.finish_recovered();
+}
+
+#[test]
+fn a_second_command_with_the_same_nodes_does_not_begin_the_loss_anew() {
+    let mut cluster = cluster(plan());
+    cluster.lose(&[1, 2]);
+    cluster.let_recovery_reach(Some("settling"));
+    cluster.run_until(|it| it.recovery_obstacle().is_some_and(|(step, _)| step == "settling"));
+    let loss = cluster.map().loss().cloned().unwrap();
+    cluster.propose(4, Change::Recover(Stage::Close(loss.nodes.clone()).into()));
+    cluster.run_for(TICK * 10);
+    assert_eq!(cluster.map().loss(), Some(&loss));
+    cluster.recover();
+    cluster.finish_recovered();
+}
+
+#[test]
+fn the_id_of_a_fast_clock_is_refused_if_its_outcome_was_lost() {
+    let mut cluster = cluster(plan());
+    cluster.take_archive_away(LONG * 2);
+    let isolation = cluster.isolate(&[3]);
+    let uuid = Uuid((u128::from_be_bytes(cluster.fresh_uuid().0) + (300_000 << 80)).to_be_bytes());
+    let operations = ["k0", "k1"].map(|list| Operation::Append(Key::new(list), Value::new("2,"))).into();
+    let id = Some(RequestId { home: Key::new("k0"), uuid });
+    let call = cluster.submit(4, Request::Transact(Transaction { id, guards: vec![], operations }));
+    assert!(cluster.await_reply(call).is_ok());
+    cluster.run_for(LONG);
+    cluster.lose(&[1, 2]);
+    cluster.lift(isolation);
+    assert_eq!(counts(cluster.recover()), [1, 0, 0]);
+    assert_eq!(resend(&mut cluster, call), Err(Failure::IdExpired));
+    assert!(cluster.map().has_all_outcomes_since() > uuid.time());
+    cluster.commit(4, &["k1", "k0"]);
+    assert_eq!(lists(&mut cluster), ["1,3,", "1,2,3,"]);
     cluster.finish_recovered();
 }

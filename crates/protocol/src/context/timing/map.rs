@@ -5,6 +5,16 @@ use std::time::Duration;
 use super::Timing;
 
 impl Timing {
+    /// How old a lease is when its node asks for a new one.
+    pub(crate) fn lease_renewal(&self) -> Duration {
+        self.lease / 8
+    }
+
+    /// When the leases of the nodes that were given up are over, even if their clocks run slow.
+    pub fn lease_expiry(&self) -> Duration {
+        self.lease + self.lease / 10
+    }
+
     /// When a node with an empty disk asks again for a place.
     pub(crate) fn application_pause(&self, waited: Duration) -> Duration {
         (waited / 8).min(self.gossip).max(self.quiet * 2)

@@ -9,6 +9,7 @@ use crate::context::journal::Fact;
 use crate::format::backup::{FirstCopy, Mark, lacks_first_rows};
 use crate::format::disk::{BulkWork, StoreEdit};
 use crate::format::floor::Floors;
+use crate::format::trust::incarnation::Trust;
 use crate::replica::Replica;
 
 impl Replicas {
@@ -45,12 +46,22 @@ impl Replicas {
 
 impl Replicas {
     /// Installs the copies whose ranges wait for them. Those stay whose ranges may yet be founded.
-    pub fn install_recovered_copies(&mut self, context: &mut Context, copies: &mut Vec<FirstCopy>) {
+    ///
+    /// D4: no copy outlasts a restart. So if one was loaded before its range was founded, no earlier run can have voted there.
+    pub fn install_recovered_copies(
+        &mut self,
+        context: &mut Context,
+        copies: &mut Vec<FirstCopy>,
+        were_loaded_before: bool,
+    ) {
         for copy in std::mem::take(copies) {
             let range = context.map.range_of(&copy.span.start).clone();
             if context.map.is_lost(&range) {
                 copies.push(copy);
             } else if let Some(replica) = self.mark_dirty(range.id).filter(|it| it.awaits(context, &copy)) {
+                if were_loaded_before {
+                    replica.trust_disk(context, Trust::Unproven);
+                }
                 replica.begin_with(context, copy);
             } else {
                 context.output.bulk.push(BulkWork::Discard(copy.id));

@@ -50,7 +50,10 @@ impl World {
         lost.iter().for_each(|region| self.archive.shipped.entry(since).or_default().add(region));
         let writes =
             writes.iter().cloned().map(|(version, cell, row)| ((version, cell), row.map(|it| it.value)));
-        self.archive.contents.get_or_insert_default().extend(writes);
+        let (contents, lost) =
+            (self.archive.contents.get_or_insert_default(), Regions::from_iter(lost.to_vec()));
+        contents.retain(|(version, cell), _| !lost.contains(cell.key(), version.at));
+        contents.extend(writes);
     }
 
     pub fn archived_writes(&self) -> impl Iterator<Item = (&(Version, Cell), &Option<Value>)> {
@@ -85,8 +88,14 @@ impl World {
             .collect()
     }
 
-    pub fn has_gap_in_archive(&self) -> bool {
-        !self.gaps().is_empty()
+    /// All times from the first on that the archive lacks of each key. `None` if keys beside these have a gap.
+    pub fn archive_from_first_gaps(&self, spans: &[Span]) -> Option<Regions> {
+        let always =
+            spans.iter().map(|span| Region { span: span.clone(), times: Timestamp(0)..Timestamp::MAX });
+        let gaps = Regions::from_iter(self.gaps());
+        gaps.without(&always.collect()).is_empty().then_some(())?;
+        let onwards = gaps.iter().map(|it| Region { times: it.times.start..Timestamp::MAX, ..it });
+        Some(onwards.chain(self.archive_ends().iter()).collect())
     }
 
     pub fn read_unresolved(&self, id: MachineId, question: &LogQuestion) -> Option<LogPage> {

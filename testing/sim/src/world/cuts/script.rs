@@ -155,6 +155,19 @@ impl Script {
         self.world.destroy(&Vec::from_iter(machines.iter().copied().map(MachineId)));
     }
 
+    /// The operator takes them for lost, and they go on running.
+    pub fn give_up(&mut self, machines: &[u32]) {
+        self.lose(&[]);
+        let nodes = Vec::from_iter(machines.iter().filter_map(|&machine| self.node(machine).id()));
+        let recovery = self.world.recovery.get_or_insert_default();
+        (recovery.dead, recovery.are_alive) = (nodes, true);
+    }
+
+    pub fn disbelieve_at_the_hearing(&mut self, machine: u32) {
+        let node = self.node(machine).id();
+        self.world.recovery.as_mut().expect("some disks are lost").disbelieved = node;
+    }
+
     /// Lets the command run up to this step, or with `None` to its end, and does not wait.
     pub fn let_recovery_reach(&mut self, step: Option<&'static str>) {
         let recovery = self.world.recovery.as_mut().expect("some disks are lost");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use tessera_map::{Change, Loss, Map, Nodes, Restored, Stage, Standing};
 use tessera_model::{Cell, CopyId, Key, NodeId, Opaque, RangeId, RequestId, Row, Span, Timestamp};
@@ -21,6 +22,10 @@ type Obstacle = (&'static str, String);
 
 pub struct Recovery {
     pub dead: Vec<NodeId>,
+    /// They are only taken for dead.
+    pub are_alive: bool,
+    /// It testifies as a replica in quarantine does, and is out of that when its log is read.
+    pub disbelieved: Option<NodeId>,
     /// Encoded, as the archive keeps them. A hash is a place in this list.
     evidence: Vec<Vec<u8>>,
     /// The epoch of the loss, the time of the cut, what the archive lacks, and the draft of that.
@@ -39,6 +44,7 @@ pub struct Recovery {
 /// What a kill takes.
 #[derive(Default)]
 struct Process {
+    shut_out_at: Option<Duration>,
     hearing: Hearing,
     /// The first question is implied.
     question: Option<Question>,
@@ -51,7 +57,19 @@ impl Default for Recovery {
     fn default() -> Self {
         let (dead, evidence, proposal, drafts, held_before, at, process, copies) = Default::default();
         let obstacle = Some(("beginning", String::new()));
-        Self { dead, evidence, proposal, drafts, obstacle, held_before, at, process, copies }
+        Self {
+            dead,
+            are_alive: false,
+            disbelieved: None,
+            evidence,
+            proposal,
+            drafts,
+            obstacle,
+            held_before,
+            at,
+            process,
+            copies,
+        }
     }
 }
 
@@ -109,7 +127,10 @@ impl World {
                 it.process = Process::default();
                 self.advance(step, Stage::Close(it.dead.clone()))
             }
-            ("settling", Some(loss)) => self.settle_loss(it, map, loss),
+            ("settling", Some(loss)) => {
+                self.outwait_leases(it, map, loss)?;
+                self.settle_loss(it, map, loss)
+            }
             ("drafting", Some(loss)) => {
                 if it.proposal.as_ref().is_none_or(|(since, ..)| *since != loss.since) {
                     it.proposal = Some(self.draft_loss(it, map, loss)?);
@@ -143,6 +164,28 @@ impl World {
         self.running().filter(|(_, it)| it.node.id() == Some(node)).map(|(id, _)| id).find(runs)
     }
 
+    /// D6. Nodes that are destroyed answer nobody, so only a script that keeps them alive needs that time.
+    fn outwait_leases(&mut self, it: &mut Recovery, map: &Map, loss: &Loss) -> Result<(), Obstacle> {
+        let knows = |node| {
+            let id = self.machine_of(node);
+            id.is_some_and(|id| {
+                self.machines[id]
+                    .process
+                    .iter()
+                    .any(|it| it.node.testify(loss.since, &Question::About(vec![])).is_some())
+            })
+        };
+        if it.are_alive && it.process.shut_out_at.is_none() && Self::speakers(map).all(knows) {
+            it.process.shut_out_at = Some(self.now);
+        }
+        let is_over = |at| self.now >= at + self.plan.timing.lease_expiry();
+        if it.are_alive && !it.process.shut_out_at.is_some_and(is_over) {
+            waits("settling", "the leases")
+        } else {
+            Ok(())
+        }
+    }
+
     fn settle_loss(&mut self, it: &mut Recovery, map: &Map, loss: &Loss) -> Result<(), Obstacle> {
         let Process { hearing, question, heard, has_planned, .. } = &mut it.process;
         match self.rng.pick(Self::speakers(map).filter(|node| !heard.contains(node))) {
@@ -150,7 +193,10 @@ impl World {
                 let asked = question.clone().unwrap_or(Question::Pending { after: None });
                 let testimony =
                     self.machine_of(node).and_then(|id| self.process(id).node.testify(loss.since, &asked));
-                if let Some(testimony) = testimony {
+                if let Some(mut testimony) = testimony {
+                    for known in testimony.known.iter_mut().filter(|_| it.disbelieved == Some(node)) {
+                        (known.ruling, known.part) = (None, None);
+                    }
                     assert!(hearing.hear(testimony).is_none(), "a simulated node has less than a page");
                     heard.insert(node);
                 }
@@ -164,7 +210,7 @@ impl World {
                 if !std::mem::replace(has_planned, true) {
                     return waits("settling", "the plan");
                 }
-                let (mut plan, evidence) = hearing.settle(loss);
+                let (mut plan, evidence) = hearing.settle(map, loss);
                 let evidence = encode(&evidence);
                 it.evidence.extend((it.evidence.last() != Some(&evidence)).then_some(evidence));
                 plan.evidence.push(it.evidence.len() as u128 - 1);
@@ -180,11 +226,11 @@ impl World {
         loss: &Loss,
     ) -> Result<(tessera_model::Epoch, Timestamp, Vec<Region>, Draft), Obstacle> {
         let lacked = self.archive_ends();
-        let ends = Vec::from_iter(map.lost_ranges().flat_map(|range| lacked.within(&range.span)));
-        if self.has_gap_in_archive() {
-            return waits("drafting", "a gap");
-        }
-        let at = ends.iter().map(|end| end.times.start.next()).fold(loss.plan.at, Ord::max);
+        let spans = Vec::from_iter(map.lost_ranges().map(|range| range.span.clone()));
+        let Some(onwards) = self.archive_from_first_gaps(&spans) else { return waits("drafting", "a gap") };
+        let ends = Vec::from_iter(spans.iter().flat_map(|span| onwards.within(span)));
+        let last = spans.iter().flat_map(|span| lacked.within(span));
+        let at = last.map(|end| end.times.start.next()).fold(loss.plan.at, Ord::max);
         let lost = Vec::from_iter(ends.into_iter().map(|it| Region { times: it.times.start..at, ..it }));
         let (mut logs, question) = (Logs::default(), LogQuestion { regions: lost.clone(), before: None });
         for node in Self::speakers(map) {

@@ -138,8 +138,9 @@ fn a_removal_spares_what_a_node_had_logged_before_it_heard_from_the_removed_one_
         cluster.start(1);
         cluster.run_for(ms(15_000));
         for _ in 0..restarts {
-            restart(&mut cluster, &[1]);
-            cluster.run_for(FORGETTING);
+            cluster.crash(1);
+            cluster.start(1);
+            cluster.run_for(ms(15_000));
         }
         cluster.destroy(3);
         revoke(&mut cluster, 3);

@@ -123,7 +123,11 @@ impl Confirmation {
                 let mut last = Regions::from(region);
                 for node in others.into_iter().filter(|&node| !is_given_up(node)) {
                     let lacked = testimonies.get(&node).into_iter().flat_map(|it| it.lacked.iter().cloned());
-                    last = last.intersect(&lacked.collect());
+                    last = match testimonies.get(&node).filter(|_| context.map.is_lost(range)) {
+                        // Its replica will never mark the times that it still owes (D1).
+                        Some(it) => last.without(&it.digests.iter().map(|it| it.0.clone()).collect()),
+                        None => last.intersect(&lacked.collect()),
+                    };
                 }
                 evidence.last_copies.extend(last.iter());
             }

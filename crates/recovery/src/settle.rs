@@ -4,7 +4,7 @@
 //! the share before the plan has ended an earlier one. The ruling is then *conditional* on that range: its replicas apply it
 //! only if their own rows allow that, and all else follows what they do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,10 @@ impl Hearing {
     }
 
     pub fn question(&self) -> Question {
-        Question::About(self.pending.keys().copied().collect())
+        let siblings = self.pending.values().flat_map(|share| {
+            share.route.iter().map(|&generation| ShareId { generation, attempt: share.id.attempt })
+        });
+        Question::About(Vec::from_iter(BTreeSet::from_iter(siblings.chain(self.pending.keys().copied()))))
     }
 
     /// Whatever an earlier plan of this loss has settled stays so. The plan lacks the hash of the new evidence.
@@ -83,6 +86,10 @@ impl Hearing {
         let mut evidence = Evidence::default();
         for share in self.pending.values() {
             let (id, case) = (share.id, Case::of(self, loss, share));
+            let own = Vec::from_iter(case.known.iter().filter(|it| it.id == id));
+            if own.len() > 1 && own.iter().all(|it| it.is_applied) && !loss.has(id.generation) {
+                continue;
+            }
             // Such a replica only lags, and replays the attempt or learns that it was invalid.
             let is_gone = case.known.iter().any(|it| it.id == id && it.is_gone);
             let is_lost = loss.has(id.generation);
@@ -177,10 +184,12 @@ impl<'a> Case<'a> {
             None => Some(rule_on_parts(&route.iter().map(|&it| part(it)).collect::<Option<Vec<_>>>()?)),
         };
         let judge = |ruling: Ruling| {
-            let mut doubted = Vec::new();
+            let (mut doubted, is_applied) = (Vec::new(), voices.iter().any(|it| it.has_applied(&ruling)));
             for &(side, _) in &sides {
                 // W2: a replica applies a ruling only once two of each other range have borne it out.
-                if voices.iter().any(|it| it.known.id.generation != side && it.has_applied(&ruling)) {
+                // R12: and no range forgets an attempt before a quorum of each other has applied it.
+                let vouches = |it: &Voice| it.has_applied(&ruling) || it.known.is_gone && is_applied;
+                if voices.iter().any(|it| it.known.id.generation != side && vouches(it)) {
                     continue;
                 }
                 let count = |says| of(side).filter(|it| it.bears_out(&ruling) == Some(says)).count();
@@ -201,7 +210,7 @@ impl<'a> Case<'a> {
 /// What one replica says of one group of riders.
 struct Voice<'a> {
     known: &'a Knowledge,
-    /// Unless all replicas of its range have applied that.
+    /// Unless no replica of its range has named that.
     share: Option<&'a Share>,
     riders: Range<usize>,
 }

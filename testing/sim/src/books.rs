@@ -121,6 +121,13 @@ impl Books {
                 .map(|kind| Breach::new(kind, format!("{request:?} has run {runs:?} times"))),
             );
         }
+        let value = |it: &Option<Value>| it.as_ref().and_then(Value::integer).unwrap_or(0);
+        // Neither an id nor a receipt says which transfers these were.
+        let is_nameless =
+            |it: &&Torn| it.id.is_none() && it.standing.iter().all(|it| self.accounts.contains(&it.key));
+        for write in torn().filter(is_nameless).flat_map(|torn| &torn.standing) {
+            *expected.entry(&write.key).or_default() += value(&write.after) - value(&write.before);
+        }
         let wrong = expected.into_iter().filter(|(account, sum)| number(account) != *sum);
         faults.extend(wrong.map(|(account, sum)| {
             Breach::new(
@@ -128,7 +135,6 @@ impl Books {
                 format!("{account:?} has {}, not {sum}", number(account)),
             )
         }));
-        let value = |it: &Option<Value>| it.as_ref().and_then(Value::integer).unwrap_or(0);
         let standing = torn().flat_map(|torn| &torn.standing).filter(|it| self.accounts.contains(&it.key));
         let listed: i64 = standing.map(|it| value(&it.after) - value(&it.before)).sum();
         let total: i64 = self.accounts.iter().map(number).sum();

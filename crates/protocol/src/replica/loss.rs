@@ -96,8 +96,13 @@ impl Replica {
         }
     }
 
+    /// A healthy range's replica also names those that it has applied, since its peers may not even have their bodies.
     pub(super) fn stricken(&self, context: &Context) -> impl Iterator<Item = &Share> {
-        let pending = self.records.unfinished_in(..).filter(|(_, record)| record.applied().is_none());
+        let is_healthy = !context.map.is_lost(&self.group.range);
+        let pending = self
+            .records
+            .unfinished_in(..)
+            .filter(move |(_, record)| is_healthy || record.applied().is_none());
         pending
             .filter_map(|(_, record)| record.share())
             .filter(|share| is_stricken(&context.map, &share.route))

@@ -28,8 +28,12 @@ impl World {
     pub(super) fn store_slice(&mut self, id: MachineId, Slice { region, writes }: &Slice) -> Checked {
         let shipped = self.shipped();
         let Some(contents) = &mut self.archive.contents else { return Ok(()) };
-        let ours =
+        // As for the archive's readers, a recovery's slices prevail.
+        let replaced = &self.archive.recovered;
+        let shipped = shipped.without(replaced);
+        let mut ours =
             Contents::from_iter(writes.to_vec().into_iter().map(|(at, cell, value)| ((at, cell), value)));
+        ours.retain(|(version, cell), _| !replaced.contains(cell.key(), version.at));
         let is_repeat = |(version, cell): &(Version, Cell)| {
             region.span.contains(cell.key())
                 && region.times.contains(&version.at)
@@ -54,6 +58,7 @@ impl World {
             (self.archive.contents.get_or_insert_default(), Regions::from_iter(lost.to_vec()));
         contents.retain(|(version, cell), _| !lost.contains(cell.key(), version.at));
         contents.extend(writes);
+        self.archive.recovered.extend(lost.iter());
     }
 
     pub fn archived_writes(&self) -> impl Iterator<Item = (&(Version, Cell), &Option<Value>)> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tessera_map::{Change, Loss, Map, Nodes, Restored, Stage, Standing};
+use tessera_map::{Change, Loss, Map, Nodes, Restored, Stage, Standing, UNNOTED_ID_LEAD};
 use tessera_model::{Cell, CopyId, Key, NodeId, Opaque, RangeId, RequestId, Row, Span, Timestamp};
 use tessera_protocol::backup::{FirstCopy, Region, Regions};
 use tessera_protocol::disk::{BulkWork, Completion};
@@ -16,6 +16,7 @@ use crate::dice::Dice;
 use crate::id::MachineId;
 use crate::machine::Input;
 use crate::store::encode;
+use crate::time::WALL_ORIGIN;
 use crate::world::{Happening, World};
 
 type Obstacle = (&'static str, String);
@@ -211,6 +212,8 @@ impl World {
                     return waits("settling", "the plan");
                 }
                 let (mut plan, evidence) = hearing.settle(map, loss);
+                // D5. The clients' clocks are right, so no id was further ahead than the true time.
+                plan.at = plan.at.max((plan.at + UNNOTED_ID_LEAD).min(WALL_ORIGIN + self.now));
                 let evidence = encode(&evidence);
                 it.evidence.extend((it.evidence.last() != Some(&evidence)).then_some(evidence));
                 plan.evidence.push(it.evidence.len() as u128 - 1);

@@ -9,7 +9,7 @@ minutes. They kept overwritten rows on the disks, held up `tessera purge`, and h
 
 | way to a leak | cause | fix |
 |---|---|---|
-| an opening that was slow, and so was sent to several nodes | each node drew an id, and the client learnt only one | the sendings share an `opening_id`, and are closed as a family |
+| an opening that was slow, and so was sent to several nodes | each node drew an id, and the client learnt only one | the sendings share an `opening_id`, and are closed as a family. They are also answered apart, so that an older client can give up the losers |
 | an opening that was answered just as its caller gave up | the caller had no name to close | it closes by the `opening_id` |
 | a holder that was away, or a closer that was cut off | one message that nobody confirmed | the closer asks until a quorum lacks it, and holders ask each other |
 | a move | the leaver was no longer told | a pin ends with its last keys |

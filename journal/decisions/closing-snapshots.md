@@ -14,6 +14,15 @@ no new message between nodes. A program may also open a snapshot and read nothin
   release, which nodes of 0.10.0 answer too.
 - Every 2 s each holder asks the others of one range the same, and gives up the keys that a quorum lacks. So a holder that was away needs nobody
   to remember the closing.
+- A client of 0.10.0 names no opening, and its twins cannot be told from two threads' snapshots. But it gives up the sendings that lose, and a
+  node closes those that it has not answered yet. So openers that see each other's like pins answer 120 ms apart, in the order of their ids.
+
+| 200 snapshots in a row from Python, on three nodes | places left of 64 | seconds |
+|---|--:|--:|
+| nodes and client of 0.10.0 | 1 | |
+| the client of 0.10.0, with families and quorums | 19 | 50.9 |
+| and with answers that are apart | 64 | 51.1 |
+| the new client, with families and quorums | 64 | |
 
 ## What lost
 
@@ -33,10 +42,11 @@ None of these was built.
 
 - A closing takes a round trip between nodes, and 1.25 s if some range has no quorum. It is then answered, and the node goes on.
 - An open snapshot costs each holder two small reads every 2 s.
+- Like openings of one caller that overlap at different nodes wait 120 ms for each node before them.
 - Twins stay pinned until the closing, at most four for a family on each node.
 - Once a quorum of a range lacks a snapshot, the rest drop it. With five replicas, or with `--verify-all-writes false`, the last two or one could have been read before.
 
 ## What remains
 
-A client of 0.10.0 names no opening, so its twins still stay for their lifetime. They cannot be told from two threads' openings. They
-now take only that caller's share of the places. So does the snapshot of a program that is killed outright.
+A snapshot stays for its lifetime if its program is killed outright, or if a client of 0.10.0 loses an answer. It then takes only that caller's
+share of the places. A node of 0.10.0 knows no families, and so still leaks twins: 20 in 30 openings, with one such node among three.

@@ -145,6 +145,7 @@ impl Snapshots {
     pub fn on_timer(&mut self, context: &mut Context, replicas: &mut Replicas) {
         if self.due_at.take_if(|at| *at <= context.now()).is_some() {
             self.pins.tend(context, replicas);
+            self.openings.note_rivals(context, &self.pins);
             self.openings.tend(context);
             self.readings.tend(context);
             self.closings.tend(context);

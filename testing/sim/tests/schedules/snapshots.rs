@@ -439,3 +439,17 @@ fn a_snapshot_whose_lifetime_is_shorter_than_its_opening_opens_and_ends() {
     assert_eq!(read(&mut cluster, snapshot), Err(SnapshotFailure::Lost(RangeId(1))));
     cluster.finish();
 }
+
+/// `V6-rivals-answer-together`. Nothing but their likeness says that these are one opening.
+#[test]
+fn an_unnamed_opening_that_is_sent_to_each_holder_is_answered_by_one_well_before_the_others() {
+    let mut cluster = cluster(ONE);
+    let [third, first, second] = [3, 1, 2].map(|machine| cluster.begin_snapshot(machine, HOUR));
+    cluster.await_snapshot(first).unwrap();
+    cluster.run_for(ms(50));
+    assert!(!cluster.has_answered_reader(second) && !cluster.has_answered_reader(third));
+    cluster.abandon_snapshot(3, third);
+    cluster.await_snapshot(second).unwrap();
+    assert_eq!(pins(&cluster), [2; 3]);
+    cluster.finish();
+}

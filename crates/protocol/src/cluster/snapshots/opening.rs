@@ -1,6 +1,9 @@
 //! V1: a snapshot's time is chosen after its pins are made, and comes from quorums as that of any cut does (C3).
 //!
 //! The opener answers once a quorum of each range is ready. Those have fenced the time, so whatever is sent later lies above it.
+//!
+//! The sendings of one opening wait for the same things, and would be answered together. So their openers answer in the order
+//! of their ids, with a pause in which the caller can give up the others. One that names no opening cannot close those later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +12,7 @@ use rangemap::RangeSet;
 use tessera_map::Map;
 use tessera_model::{Age, Instant, Key, NodeId, Span, Ticket, Timestamp};
 
+use super::pins::Pins;
 use super::{generations, holders, tell};
 use crate::context::Context;
 use crate::format::snapshot::{AboutSnapshot, LIFETIME_MAX, SnapshotAnswer, SnapshotFailure, SnapshotId};
@@ -39,6 +43,9 @@ struct Opening {
     time: Timestamp,
     age: Age,
     is_chosen: bool,
+    /// The nodes that are to answer first.
+    rivals: BTreeSet<NodeId>,
+    ready_at: Option<Instant>,
 }
 
 impl Openings {
@@ -71,6 +78,8 @@ impl Openings {
             time: Timestamp::default(),
             age: Age::default(),
             is_chosen: false,
+            rivals: BTreeSet::new(),
+            ready_at: None,
         };
         opening.ask(context, id);
         self.0.insert(id, opening);
@@ -119,6 +128,12 @@ impl Openings {
         }
     }
 
+    pub fn note_rivals(&mut self, context: &Context, pins: &Pins) {
+        for (&id, opening) in self.0.iter_mut().filter(|(_, opening)| opening.ready_at.is_none()) {
+            opening.rivals.extend(pins.rivals(id).filter(|&node| node < context.me));
+        }
+    }
+
     pub fn tend(&mut self, context: &mut Context) {
         for id in Vec::from_iter(self.0.keys().copied()) {
             self.advance(context, id);
@@ -144,6 +159,10 @@ impl Openings {
             return;
         }
         if opening.is_chosen {
+            let pause = context.timing.rival_pause() * opening.rivals.len() as u32;
+            if context.now() < *opening.ready_at.get_or_insert(context.now()) + pause {
+                return;
+            }
             let opened = Ok(SnapshotAnswer::Opened(opening.time, opening.age));
             context.output.snapshots.extend(opening.ticket.take().map(|ticket| (ticket, opened)));
             if opening.awaited.is_empty() {

@@ -161,6 +161,16 @@ impl Pins {
         self.all.keys().copied()
     }
 
+    /// The openers of the pins that are not ready, and may be other sendings of the same opening as this one.
+    pub fn rivals(&self, id: SnapshotId) -> impl Iterator<Item = NodeId> {
+        let own = self.all.get(&id);
+        let is_alike =
+            move |pin: &Pin| own.is_some_and(|own| (&own.spans, own.lifetime) == (&pin.spans, pin.lifetime));
+        let is_opening = |pin: &Pin| pin.rows.as_ref().is_none_or(|rows| rows.ready.is_empty());
+        let callers = self.all.iter().filter(move |(other, _)| other.caller() == id.caller());
+        callers.map(|(_, pin)| pin).filter(move |pin| is_opening(pin) && is_alike(pin)).map(|pin| pin.opener)
+    }
+
     /// Some keys that the pin still has, once it knows its time.
     pub fn first_keys(&self, id: SnapshotId) -> Option<Span> {
         let rows = self.all.get(&id)?.rows.as_ref().filter(|rows| rows.cut.is_some())?;

@@ -20,6 +20,11 @@ impl Timing {
         self.straggler + self.pin_spacing()
     }
 
+    /// How long a caller takes to give up the other sendings of an opening, once one has been answered.
+    pub(crate) fn rival_pause(&self) -> Duration {
+        self.quiet * 3
+    }
+
     /// The longest that a page, and so the packets behind it, should wait on a link.
     pub(crate) fn page_transit(&self) -> Duration {
         self.quiet * 2

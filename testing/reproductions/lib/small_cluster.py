@@ -93,14 +93,16 @@ def verdict(answer):
 
 class Cluster:
     all: ClassVar[list] = []
+    # The nodes that commands are told of, if not all that run.
+    reachable = None
 
-    def __init__(self, count, flags=(), zones="a", archive=None):
+    def __init__(self, count, flags=(), zones="a", archive=None, small=True):
         self.folder, self.processes, self.channels = Path(tempfile.mkdtemp()), {}, {}
         first = int(os.environ.get("PORT", 11000)) + 100 * len(Cluster.all)
         self.ports = {f"n{n + 1}": first + 3 * n for n in range(count)}
         self.zones = {node: zones[n % len(zones)] for n, node in enumerate(self.ports)}
         self.archive = archive or f"file://{self.folder}/archive"
-        self.flags = ["--small", "--archives", self.archive, *flags]
+        self.flags = [*["--small"] * small, "--archives", self.archive, *flags]
         Cluster.all.append(self)
         self.start(*self.ports, wait=False)
 
@@ -113,6 +115,10 @@ class Cluster:
 
     def address(self, node):
         return f"127.0.0.1:{self.ports[node]}"
+
+    def wrapper(self, node):
+        """The words before a node's command."""
+        return []
 
     def start(self, *nodes, wait=True):
         for node in nodes:
@@ -132,7 +138,7 @@ class Cluster:
             ]
             with open(self.folder / f"{node}.log", "a") as log:
                 self.processes[node] = subprocess.Popen(
-                    ["tessera", *words, *self.flags], stdout=log, stderr=log
+                    [*self.wrapper(node), "tessera", *words, *self.flags], stdout=log, stderr=log
                 )
             self.channels[node] = grpc.insecure_channel(self.address(node), CHANNEL)
         if wait:
@@ -159,7 +165,8 @@ class Cluster:
         return self.processes[node].wait(60)
 
     def run(self, *words, timeout=60):
-        up = [self.address(node) for node, process in self.processes.items() if process.poll() is None]
+        nodes = self.reachable or [node for node, process in self.processes.items() if process.poll() is None]
+        up = map(self.address, nodes)
         return subprocess.run(
             ["timeout", str(timeout), "tessera", *map(str, words), "--addr", ",".join(up)],
             capture_output=True,

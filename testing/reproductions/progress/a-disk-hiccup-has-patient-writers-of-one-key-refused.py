@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""One slow sync on two replicas has patient writers of one key refused as overload.
+
+Six nodes take 400 adds a second to one key, each with a deadline of a minute. The syncs of two of its replicas stall
+once, for half a second. Dozens of the adds are refused, although all the others are answered within about a second. The
+contract refuses a request with a deadline only if its answer would come too late, or too many are waiting.
+
+A replica refuses its vote once more than 8 writers wait and the key has served none for 250 ms, whatever their
+deadlines.
+
+With CONTROL=1 no sync stalls.
+"""
+
+import collections
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from small_cluster import CONTROL, need, play
+from tessera._wire import tessera_pb2 as pb
+from watched_cluster import WatchedCluster, write
+
+MACHINE, KEY = Path(__file__).parents[1] / "lib/machine.c", "acct/1"
+
+
+class Stalling(WatchedCluster):
+    def wrapper(self, node: str) -> list[str]:
+        library, dials = self.folder / "machine.so", self.folder / f"{node}.machine"
+        if not library.exists():
+            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, MACHINE], check=True)
+        dials.write_bytes(bytes(24))
+        return ["env", f"LD_PRELOAD={library}", f"MACHINE={dials}"]
+
+    def slow_syncs(self, nodes: list[str], micros: int) -> None:
+        for node in nodes:
+            with open(self.folder / f"{node}.machine", "r+b") as dials:
+                dials.write(struct.pack("qqq", 0, 0, micros))
+
+
+def add() -> pb.TransactRequest:
+    return write(KEY, [{"add": {"key": KEY.encode(), "delta": 1}}])
+
+
+def story() -> tuple[bool, str]:
+    cluster = Stalling(6, zones="abcdef").init("--ranges", 2)
+    nodes, calls = list(cluster.ports), []
+    for node in nodes:
+        cluster.commit(node, add())
+    stalled = [] if CONTROL else cluster.range_at(KEY)["replicas"][:2]
+    time.sleep(1)
+    for number in range(500):
+        # Only a sync that begins between these two adds is slow.
+        if number in (100, 150):
+            cluster.slow_syncs(stalled, 500_000 if number == 100 else 0)
+        calls.append(cluster.begin(nodes[number % 6], "Store/Transact", add(), pb.TransactResponse, 60))
+        time.sleep(0.002)
+    codes = collections.Counter(call.code().name for call in calls)
+    need(set(codes) <= {"OK", "RESOURCE_EXHAUSTED"}, f"the cluster is not healthy: {codes}")
+    return not codes[
+        "RESOURCE_EXHAUSTED"
+    ], f"{codes['RESOURCE_EXHAUSTED']} of 500 writers with a minute to wait were refused"
+
+
+play(story)

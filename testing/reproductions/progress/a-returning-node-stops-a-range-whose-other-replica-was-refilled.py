@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""A node's return stops a range that served without it, if another replica of that range was refilled shortly before.
+
+The disk of n2 is replaced, and the operator waits until it is ready and nothing moves. n3 is then stopped for a minute,
+and payments go on. When n3 comes back, they stop until it has replayed all that it has missed. That breaks promise 7.
+
+Until its copy is verified, n2 is no witness. While n3 is absent n1 is believed alone, but once n3 answers probes its
+word is needed, and it gives none while it replays.
+
+With CONTROL=1, n2 is restarted on its own disk. It needs 3 GB under $TMPDIR.
+"""
+
+import time
+
+from refilled import FLAGS, replace_disk, stop_the_third
+from small_cluster import need, play, until
+from watched_cluster import Payer, Transfers, WatchedCluster
+
+
+def story() -> tuple[bool, str]:
+    cluster = WatchedCluster(3, FLAGS).init("--ranges", 2)
+    cluster.must("settings", "--split", "paused", "--merge", "paused")
+    Transfers(cluster, "--accounts", 100_000, "--seconds", 15, "--rate", 4000, "--row-bytes", 2000).result()
+    Transfers(cluster, "--accounts", 100_000, "--seconds", 600, "--rate", 8000, "--row-bytes", 10)
+    payer = Payer(cluster.addresses[:1], "acct/0~", 20)
+    time.sleep(2)
+    replace_disk(cluster)
+    stop_the_third(cluster, payer)
+    cluster.start("n3", wait=False)
+    back = time.monotonic()
+    until(100, lambda: cluster.is_ready("n3"))
+    time.sleep(4)
+    silence = payer.longest_silence(back)
+    need(cluster.count("n3", "block_replayed"), "n3 has replayed nothing")
+    return silence < 3, f"when n3 came back, no payment was confirmed for {silence:.1f} s"
+
+
+play(story)

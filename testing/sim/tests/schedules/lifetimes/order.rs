@@ -76,17 +76,24 @@ fn a_voucher_is_not_spent_after_its_refund() {
     }
 }
 
-/// The purchase is decided far above the clock of the refund's coordinator, and they share only the voucher.
+/// The same, where they share only the voucher, which neither writes.
 #[test]
-fn a_refund_gets_a_later_version_than_a_purchase_that_is_decided() {
+fn a_refund_gets_a_later_version_than_a_purchase_that_it_has_waited_for() {
     let mut cluster = lagging(Versions::Newest);
-    cluster.set_clock(4, 1500);
-    cluster.run_for(ms(100));
+    let delay = cut_off_far_range(&mut cluster);
     let purchase = if_voucher(&mut cluster, 4, true, vec![set("k1")]);
-    assert_eq!(verdict(&mut cluster, purchase), Verdict::Committed);
+    cluster.run_for(ms(2));
     step_without_notice(&mut cluster);
     let refund = refund(&mut cluster);
-    assert_eq!(verdict(&mut cluster, refund), Verdict::Committed);
+    cluster.run_for(ms(5));
+    let sale = cluster.write(5, vec![], vec![set("k1")]);
+    assert_eq!(verdict(&mut cluster, sale), Verdict::Committed);
+    cluster.lift(delay);
+    let versions = [purchase, refund].map(|call| match cluster.await_reply(call) {
+        Ok(Answer::Ran { outcome, .. }) => outcome.version.expect("both commit"),
+        other => panic!("{other:?}"),
+    });
+    assert!(versions.is_sorted());
     cluster.finish();
 }
 
@@ -97,6 +104,8 @@ fn a_purchase_that_stays_in_doubt_holds_up_the_next_age_only_briefly() {
     let delay = cut_off_far_range(&mut cluster);
     let purchase = if_voucher(&mut cluster, 4, true, vec![set("k1"), set("k1.sold")]);
     cluster.run_for(ms(2));
+    // Its coordinator would have it decided invalid.
+    cluster.pause(4, ms(5000));
     step_without_notice(&mut cluster);
     let other = cluster.write(1, vec![], vec![set("k0.other")]);
     assert_eq!(verdict(&mut cluster, other), Verdict::Committed);

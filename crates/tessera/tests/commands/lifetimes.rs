@@ -105,6 +105,7 @@ fn an_export_has_the_rows_of_a_snapshot_while_the_horizon_lags() {
     // No call can make the horizon lag.
     std::thread::sleep(Duration::from_secs(9));
     dev.restart();
+    eventually("the horizon moves again", || (dev.json("scan")["entries"][0]["key"] != "k001").then_some(()));
     let snapshot = dev.json("scan --snapshot --limit 1000");
     let (at, first) = (time(&snapshot["at"]), &snapshot["entries"][0]);
     assert!(expiry(first).unwrap() * 1_000_000 < at, "the horizon does not lag: {first} at {at}");

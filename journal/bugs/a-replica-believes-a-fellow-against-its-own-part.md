@@ -1,6 +1,6 @@
 # A replica believes a fellow against its own part
 
-Status: fixed in part.
+Status: fixed.
 
 This bug is fixed. It made money, and needed a wrong row on one replica.
 
@@ -83,3 +83,5 @@ range's guard, if it has a bar or an earlier guard that fails.
 believed, as a lone witness's word is. So is a ruling that arrives unasked, as at a delegate that has restarted, if the answer to the question is lost.
 
 **Tests.** `two_parts/forgotten.rs`, with the mutants `W2-ruling-before-part`, `W2-abstention-after-part`, `W2-rows-behind-ruling` and `W2-rows-unjournaled`.
+
+Those hashes and their two mutants have since [given way to a cure of the cause](bug-a-range-forgets-on-a-wrong-replicas-word.md), which has none of these limits.

@@ -15,6 +15,8 @@ use crate::format::message::{Opinion, ToRange};
 
 /// Of spans in one question. Each may cost a whole stretch.
 const SPANS_MAX: usize = 256;
+/// Of the spans that are kept for one attempt. A larger one takes a proof of the whole range.
+const BYTES_MAX: usize = 256 << 10;
 /// Of attempts that wait, and of those that are proved. Whoever waits for another one asks again.
 const ATTEMPTS_MAX: usize = 16_384;
 
@@ -54,8 +56,12 @@ impl FellowProofs {
         if self.waiting.len() == ATTEMPTS_MAX {
             self.waiting.pop_first();
         }
+        let has_room = self.waiting.len() < 2 * SPANS_MAX;
+        let weight = |span: &Span| size_of::<Span>() + span.start.len() + span.end.len();
         let known = self.waiting.entry(id).or_default();
-        *known = known.take().or_else(rows);
+        if known.is_none() && has_room {
+            *known = rows().filter(|spans| spans.iter().map(weight).sum::<usize>() <= BYTES_MAX);
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, nonce: u64, opinion: Opinion) {

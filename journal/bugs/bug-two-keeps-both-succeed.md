@@ -13,6 +13,9 @@ succeeded twice. Each outvoted the other, the range stayed halted, and the payee
 settled, such a replica refuses to be kept or to make way for a third. After that the kept replica objects by itself, since it has
 the other on its disk as outvoted. A keep that is refused is called off.
 
+**Failed first.** The promise ended only when a dispute was settled. A replica that is kept by force over its seals has no dispute, so when the right replica then returned
+and halted the range, it could not be kept for a minute. An older reproduction showed that. A new halt now ends the promise too.
+
 **Not taken.** An entry in the map would need a new form, and the system range may be the one that has halted. Having the loser concede first would settle the dispute
 for a winner that may yet refuse.
 

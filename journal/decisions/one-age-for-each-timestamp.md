@@ -42,7 +42,7 @@ explains that. It was found by asking where the row's going stands in R6's order
 
 ## What is left
 
-- A snapshot or an export can differ from a transaction on the rows that go at one step, if the opener or all voters of that transaction had not heard of the step 3 s later. Only the lease above would close that.
+- A snapshot or an export can differ from a transaction on the rows that go at one step, if the opener or all voters of that transaction had not heard of the step 3 s after it was proposed. Only the lease above would close that.
 - An archive of version 10 has no calendar, and may not get one. Its exports go by the timestamp, and by their machine's clock.
 - If the archive is away for more than 16 steps of a lag, an export of that time lacks some expired rows that reads still found.
 - A vote that is cast again after a disk has lost it keeps to the 2 s, but does not wait for lower limits.
@@ -50,6 +50,6 @@ explains that. It was found by asking where the row's going stands in R6's order
 ## Wrong guesses
 
 - The simulator's reference gave each transaction the age in its own share, and so could never have found this. It now fails a run in which a row is found after it has gone, by versions or by the order of execution.
-- No seed had a lagging horizon for long. Three quarters of those with lifetimes are now founded with one.
+- No seed had a lagging horizon for long. Three quarters of those with lifetimes are now founded with one. Without L3's wait, 1 of 400 such seeds fails at version 10, and none of 250 at version 11, so the scripts carry most of the proof.
 - Comparing a stalled share's age with the voter's, after rounding, lets two limits within one tick pass each other. The limits themselves are compared.
 - The calendar was first stored as JSON, from which a timestamp cannot be read back. The first export showed that.

@@ -182,10 +182,11 @@ fn a_snapshot_outlasts_one_move_and_is_lost_with_a_second() {
     cluster.finish();
 }
 
-/// `V3-read-through-a-clear`. 1 is asked first, and leaves the range while its store has the read.
+/// `V3-read-through-a-clear`. 1 is asked first, and leaves the range while its store has the read. Its other range
+/// keeps the pin from ending.
 #[test]
 fn a_page_that_was_read_while_its_rows_were_cleared_is_not_given() {
-    let mut plan = plan(ONE);
+    let mut plan = plan(&[&[1, 2, 3], &[1, 2, 3]]);
     (plan.verifies_all_writes, plan.timing.request) = (false, ms(30_000));
     let mut cluster = Script::with(plan);
     cluster.commit(7, &["k0"]);

@@ -362,3 +362,27 @@ fn nor_does_any_such_order_among_splits_and_merges() {
         }
     });
 }
+
+/// A known issue. Only a copy brings the stuck attempt's writes, and a node that has left the range takes none.
+#[test]
+#[should_panic(expected = "the archive has a gap")]
+fn the_last_log_may_be_that_of_a_replica_that_is_replaced_while_away() {
+    let mut cluster = with_the_third_away();
+    move_range(&mut cluster, 1, 3, 8);
+    end_without_a_gap(cluster);
+}
+
+/// A known issue. The others keep only so many bytes of such attempts.
+#[test]
+#[should_panic(expected = "the archive has a gap")]
+fn the_last_copy_may_follow_stuck_attempts_of_any_size() {
+    let mut cluster = without_backlogs(|plan| plan.limits.chunk_bytes = 1 << 10);
+    withhold_parts(&mut cluster);
+    let put = |key| Operation::Put(Key::new(key), tessera_model::Value::new([7; 9 << 10]));
+    cluster.write(7, vec![], vec![put("k0.large"), put("k1.large")]);
+    leave_some_times_to_the_third(&mut cluster);
+    cluster.kill(3);
+    cluster.lift_all();
+    write(&mut cluster);
+    end_without_a_gap(cluster);
+}

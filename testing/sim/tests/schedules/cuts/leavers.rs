@@ -134,3 +134,33 @@ fn prove_after_a_stuck_attempt(provers: &'static [u32]) {
     }
     finish_without_a_gap(cluster);
 }
+
+/// The attempt ends just as the learner gets its vote, and the leaver restarts in the steps that follow.
+#[test]
+fn a_leaver_that_restarts_in_the_last_steps_still_marks_what_it_has_logged() {
+    for delay in [0, 2, 5, 10, 20, 50] {
+        let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6]]);
+        plan.timing.grace = ms(4);
+        let mut cluster = backed_up(plan);
+        cluster.take_archive_away(OUTAGE);
+        let request = begin_move_and_withhold_the_vote(&mut cluster);
+        let parts = cluster.hold_messages(is_a_part);
+        cluster.append(8, &["k0", "k1"]);
+        cluster.run_for(FORGETTING);
+        cluster.commit(8, &["k0x"]);
+        cluster.run_for(FORGETTING);
+        cluster.lift(request);
+        cluster.run_until(has_joint_generation);
+        cluster.lift(parts);
+        cluster.run_for(ms(delay));
+        restart(&mut cluster, &[1]);
+        cluster.run_until(|cluster| cluster.map().moving().next().is_none());
+        for machine in [2, 3] {
+            cluster.run_for(FORGETTING);
+            cluster.wipe(machine);
+            cluster.start(machine);
+            cluster.run_for(FORGETTING * 3);
+        }
+        finish_without_a_gap(cluster);
+    }
+}

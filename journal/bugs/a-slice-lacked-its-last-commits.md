@@ -1,6 +1,6 @@
 # A slice lacked its last four commits
 
-Status: open. It was seen once, and is not explained.
+Status: fixed. [The last section](#the-cause) has a cause that fits all that was seen, though that run's logs are gone.
 
 [The promise check](../measurements/promise-checks.md) found it with seed 1101305, in a cluster that went from 0.9.0 to 1fc18a0c, back and up again. `tessera backup verify` ended with 1, since two nodes' slices disagreed.
 The archive then restored nothing after that period began, and `prune` refused. No answer was wrong, and no node lost a row.
@@ -87,3 +87,26 @@ over 150, and the first shared those with up to two other clusters. Whether that
 
 Run `tessera-harness logs` beside every check that has a backup and no wrong rows. It keeps all logs when two disagree, and their heads would show
 whether a mark or a copy's note vouched for the missing writes. To try `Draft::of` on real processes, a fault must hold one attempt up for longer than a pause does.
+
+## The cause
+
+**Found by** the simulator's audit of whole logs, in seed 159 of the storms that lose ranges, which was run for another change. A replica installed a copy with
+`Intact { until: 1486 }`, and its log lacked a commit at 1460. It had been paused as that commit's coordinator, and had then lost power.
+
+1. The range changed. The replica's floor in the old generation stayed at 1417, and it reached 1486 in the new one.
+2. The old generation was retired without it. Its rows were now stale, and their frontier rightly kept both floors.
+3. The range changed again before the copy came. At each change `end_generations` raises `reached_until` to the least floor of the *open* generations, and only the new one was left.
+4. `Draft::of` takes the greater of the frontier's least floor and `reached_until`. So the log vouched for all up to 1486.
+
+The missing commits were no exceptions, but lay above the old floor. That is why every search among exceptions found nothing. The build 1fc18a0c has the same code, which acts at version 9 too.
+It fits the first sighting: a paused and killed coordinator, a split without it, a copy, and a slice that ends exactly at a fence. The way back to 0.9.0 played no part.
+That the range changed a second time in that run cannot be shown any more.
+
+**Fix.** `reached_until` rises only while the replica has the effects of every retired generation. That needs no new form, and costs only claims that were false or unfounded.
+From version 11, [a second log must also bear each slice out](../decisions/two-logs-for-each-slice.md), whatever makes one false.
+
+**A wrong guess.** A quarter of an hour earlier I had suspected this very line, and dropped it because a replica with stale rows reaches no further floor. It does not have to: the floor was reached before.
+
+**Also tried.** The promise check ran on a build of 1fc18a0c with seed 1101305, from 0.9.0, with five replicas. It was stopped after eleven minutes of faults, before its verdict, once the simulator had the cause.
+
+**Test.** `nor_does_a_log_vouch_for_a_missed_generation_after_a_further_change`, with the mutant `C4-reach-of-stale-rows`. Without the fix its slice lacks the last commit and ends at a fence, as the first did.

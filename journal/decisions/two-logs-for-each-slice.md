@@ -6,7 +6,7 @@ Status: current. The rule is C8 in [the protocol](../../docs/internals/moves.md#
 
 One replica cut each slice, and nothing compared it with another's. So the archive [declined a payment that had committed](../bugs/the-archive-declines-a-committed-payment.md),
 a forged balance reached it with false sums, and a slice that [lacked four commits](../bugs/a-slice-lacked-its-last-commits.md) was noticed only because others had
-shipped the same times by chance. The last has no known cause, so the cure had to work whatever makes a log false.
+shipped the same times by chance. The last had no known cause then, so the cure had to work whatever makes a log false.
 
 ## Options
 

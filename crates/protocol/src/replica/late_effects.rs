@@ -104,7 +104,10 @@ impl Replica {
     pub(super) fn end_generations(&mut self) {
         let bounds = self.group.range.generations().map(|open| self.floors.reached().of(open.id).bound);
         let late = &mut self.executor.late_effects;
-        late.reached_until = bounds.min().unwrap_or_default().max(late.reached_until);
+        // Once it has missed the end of a generation, the floors of the later ones say nothing of that one's writes.
+        if self.catch_up.is_filled_but_for_holes() {
+            late.reached_until = bounds.min().unwrap_or_default().max(late.reached_until);
+        }
         late.retired_by = None;
     }
 

@@ -147,6 +147,36 @@ fn nor_does_the_log_of_one_of_five_replicas_that_has_missed_a_split() {
     }
 }
 
+/// `C4-reach-of-stale-rows`. An attempt holds the floor of 3 back in a generation that a split closes, and is no exception yet.
+/// 3 reaches later floors in the new ones. The old one is retired without it, and the range changes again before it has its copy.
+#[test]
+fn nor_does_a_log_vouch_for_a_missed_generation_after_a_further_change() {
+    for versions in OLDEST_AND_NEWEST {
+        let mut cluster =
+            without_backlogs(|plan| (plan.versions, plan.timing.straggler) = (versions, ms(3000)));
+        cluster.run_for(FORGETTING);
+        let old = cluster.map().range(RangeId(1)).unwrap().current[0].id;
+        let parts = withhold_parts(&mut cluster);
+        add(&mut cluster, 7, &[("k0", 1), ("k1", 1)]);
+        cluster.run_for(ms(20));
+        cluster.propose(OPERATOR, Change::Split(Key::new("k0.m")));
+        cluster.run_for(ms(1500));
+        cluster.kill(3);
+        cluster.lift(parts);
+        let is_retired = |map: &tessera_map::Map| map.ranges().all(|range| range.generation(old).is_none());
+        cluster.run_until(|cluster| is_retired(cluster.map()));
+        let help = cluster.discard_messages(|parcel, message| parcel.from.0 == 3 && asks_for_help(message));
+        cluster.start(3);
+        cluster.run_until(|cluster| cluster.node(3).map().is_some_and(is_retired));
+        assert_eq!(cluster.count(Event::FloorWithExceptions), 0);
+        cluster.propose(OPERATOR, Change::Split(Key::new("k0.g")));
+        cluster.run_for(FORGETTING);
+        cluster.lift(help);
+        cluster.run_for(FORGETTING * 2);
+        finish_without_a_gap(cluster);
+    }
+}
+
 /// 3 goes down beside a stuck attempt, and its log alone has some of the times since.
 fn with_the_third_away() -> Script {
     let mut cluster = without_backlogs(|_| ());

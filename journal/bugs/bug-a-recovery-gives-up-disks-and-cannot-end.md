@@ -13,5 +13,9 @@ An independent, model-run test of range recovery found it on real processes. It 
   loss as it is. Test: `a_second_command_with_the_same_nodes_does_not_begin_the_loss_anew`.
 - **A certificate that is no admin's** made all nodes seem silent. The denial is now reported, with exit code 8.
 
+Storms of the simulator then showed two more ways, in 24 of 500 seeds. Two survivors each waited for the other's digests of times that
+neither would ever mark, so a peer that answers without one now counts as lacking them. And a replica that lacked a body at the hearing
+waited for the lost range for ever, if only one living peer had applied it. Such shares are now in the plan.
+
 **Still open.** The plan must fit one row of the map, which is about 10,000 shares, and its size is known only after the disks are given
 up. To leave out the shares that write nothing is unsafe, since a late decision would be believed. It needs a plan in several epochs.

@@ -12,7 +12,7 @@ pays twice. The rows equal a replay of the feed.
 ## The design
 
 The map holds one `Loss`, whose stage only advances. Each stage is one guarded epoch, so the command can be killed and
-run again, and two commands cannot both choose. The replicas gain five [rules](../../docs/internals/recovery.md#lost-ranges). All else
+run again, and two commands cannot both choose. The replicas gain six [rules](../../docs/internals/recovery.md#lost-ranges). All else
 is in the command, in `archive`, and in the pure crate `recovery`, which the simulator drives too.
 
 1. **Close.** One epoch disowns the named nodes, and lists the generations of each range that has no quorum without them.
@@ -54,7 +54,7 @@ writes under its version, or has writes and no outcome. That needs no map, and i
 - **Only the map knew that outcomes were lost,** so a restored cluster paid those ids again. Now the archive's note and every later base
   raise the cut's horizon to T.
 - **A survivor that has taken a copy ships what follows it,** which leaves a gap among the lost keys' slices if the archive
-  was away. Its later rows include writes that nobody can list, so the command refuses.
+  was away. Its later rows include writes that nobody can list, so the command refused. It now [replaces those slices](../bugs/bug-a-gap-in-the-lost-keys-bars-a-recovery.md).
 
 ## Measured
 

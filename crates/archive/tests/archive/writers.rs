@@ -55,7 +55,7 @@ fn a_writer_that_is_shut_out_deletes_none_of_its_objects_that_count() {
         times.step_by(10).for_each(|at| ship_and_join(&archive, &mut joiner, &tick(at)).unwrap())
     };
     ship_from(0..50);
-    archive.fence(&[node(1).writer], Timestamp(50)).unwrap();
+    archive.fence(&[node(1).writer], Timestamp(20)).unwrap();
     ship_from(50..250);
     assert_eq!(restorable(&archive), vec![0..=50]);
 }

@@ -10,7 +10,7 @@ use tessera_model::{Answer, Failure, Key, Operation, Request, RequestId, Transac
 use tessera_protocol::message::{Message, ToShare};
 use tessera_protocol::report::Event;
 use tessera_recovery::Draft;
-use tessera_sim::{Plan, RuleId, Script};
+use tessera_sim::{Plan, RuleId, Script, Versions};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Long enough for a range to forget an attempt.
@@ -415,7 +415,18 @@ fn a_second_command_with_the_same_nodes_does_not_begin_the_loss_anew() {
 
 #[test]
 fn the_id_of_a_fast_clock_is_refused_if_its_outcome_was_lost() {
-    let mut cluster = cluster(plan());
+    resend_the_lost_id_of_a_fast_clock(Versions::Newest);
+}
+
+/// That map has no room for such ids.
+#[test]
+#[should_panic = "right: Err(IdExpired)"]
+fn before_version_11_the_lost_id_of_a_fast_clock_is_refused_too() {
+    resend_the_lost_id_of_a_fast_clock(Versions::Previous);
+}
+
+fn resend_the_lost_id_of_a_fast_clock(versions: Versions) {
+    let mut cluster = cluster(Plan { versions, ..plan() });
     cluster.take_archive_away(LONG * 2);
     let isolation = cluster.isolate(&[3]);
     let uuid = Uuid((u128::from_be_bytes(cluster.fresh_uuid().0) + (300_000 << 80)).to_be_bytes());

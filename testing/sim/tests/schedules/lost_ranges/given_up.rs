@@ -23,7 +23,9 @@ fn given_up_nodes_that_are_cut_off_answer_nothing_once_the_range_is_founded_anew
 
 #[test]
 fn given_up_nodes_that_thaw_answer_no_request_that_they_had_taken() {
-    let mut cluster = leased(plan());
+    let mut plan = plan();
+    plan.timing.request = LONG * 8;
+    let mut cluster = leased(plan);
     cluster.isolate(&[1, 2]);
     cluster.run_for(LONG / 2);
     let delay = cluster.hold(|parcel| parcel.from.0 == 2 && parcel.to.0 == 1);

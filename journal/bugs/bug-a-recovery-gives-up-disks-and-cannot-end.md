@@ -12,6 +12,7 @@ An independent, model-run test of range recovery found it on real processes. It 
 - **A second command at the same time** began the loss anew, so that no node answered the first one's questions. It now leaves the
   loss as it is. Test: `a_second_command_with_the_same_nodes_does_not_begin_the_loss_anew`.
 - **A certificate that is no admin's** made all nodes seem silent. The denial is now reported, with exit code 8.
+  Test: `a_certificate_that_is_no_admins_is_named_and_no_node_is_called_silent`.
 
 Storms of the simulator then showed two more ways, in 24 of 500 seeds. Two survivors each waited for the other's digests of times that
 neither would ever mark, so a peer that answers without one now counts as lacking them. And a replica that lacked a body at the hearing

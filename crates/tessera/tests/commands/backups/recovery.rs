@@ -275,3 +275,11 @@ fn nothing_is_given_up_without_an_archive_or_with_the_system_range() {
     spawn(&dev, &place, &line).wait().fails(4, "the system range has lost its majority");
     assert!(strings(&dev.ranges()[0]["replicas"]).contains(&"n2"));
 }
+
+#[test]
+fn a_certificate_that_is_no_admins_is_named_and_no_node_is_called_silent() {
+    let (place, dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 1 --tls"));
+    dev.run(&format!("backup start --to {}", place.url)).succeeds();
+    let line = format!("range recover --lost n3 --report {}", dev.folder().join("report.json").display());
+    dev.run_as("n2", &line).fails(8, "admin's certificate");
+}

@@ -15,6 +15,8 @@ import time
 
 from backed_up import FOLDER, Fleet, end, must
 
+# For so long the first command waits until the given-up nodes answer no client.
+LEASES_S = 44
 fleet = Fleet(6)
 
 
@@ -37,7 +39,7 @@ for node in dead:
 time.sleep(6)
 for node in [] if os.environ.get("NO_DISOWN") else dead:
     run(f"node disown {node} --force")
-if run(f"range recover --lost {','.join(dead)} --report {FOLDER}/report.json").returncode == 0:
+if run(f"range recover --lost {','.join(dead)} --report {FOLDER}/report.json", 30 + LEASES_S).returncode == 0:
     with open(f"{FOLDER}/report.json") as report:
         run(f"range recover --accept {json.load(report)['hash']}")
 if run("put acct/99999999 1").returncode != 0:

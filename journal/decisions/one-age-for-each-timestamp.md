@@ -52,4 +52,5 @@ explains that. It was found by asking where the row's going stands in R6's order
 - The simulator's reference gave each transaction the age in its own share, and so could never have found this. It now fails a run in which a row is found after it has gone, by versions or by the order of execution.
 - No seed had a lagging horizon for long. Three quarters of those with lifetimes are now founded with one. Without L3's wait, 1 of 400 such seeds fails at version 10, and none of 250 at version 11, so the scripts carry most of the proof.
 - Comparing a stalled share's age with the voter's, after rounding, lets two limits within one tick pass each other. The limits themselves are compared.
+- The founders of a restore first read the calendar themselves. An independent, model-run test showed that their keys may not list objects, so the command now tells them the age.
 - The calendar was first stored as JSON, from which a timestamp cannot be read back. The first export showed that.

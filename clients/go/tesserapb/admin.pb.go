@@ -4438,6 +4438,7 @@ type LoadRequest struct {
 	Development    bool                   `protobuf:"varint,5,opt,name=development,proto3" json:"development,omitempty"`
 	Ranges         []*RangeToLoad         `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	GoneUntil      uint64                 `protobuf:"varint,8,opt,name=gone_until,json=goneUntil,proto3" json:"gone_until,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4517,6 +4518,13 @@ func (x *LoadRequest) GetRanges() []*RangeToLoad {
 func (x *LoadRequest) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetGoneUntil() uint64 {
+	if x != nil {
+		return x.GoneUntil
 	}
 	return 0
 }
@@ -7299,7 +7307,7 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\x10WriteBaseRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"\x13\n" +
-	"\x11WriteBaseResponse\"\xdd\x01\n" +
+	"\x11WriteBaseResponse\"\xfc\x01\n" +
 	"\vLoadRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x12\x0e\n" +
@@ -7307,7 +7315,9 @@ const file_tessera_v1_admin_proto_rawDesc = "" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12 \n" +
 	"\vdevelopment\x18\x05 \x01(\bR\vdevelopment\x12/\n" +
 	"\x06ranges\x18\x06 \x03(\v2\x17.tessera.v1.RangeToLoadR\x06ranges\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"k\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"gone_until\x18\b \x01(\x04R\tgoneUntil\"k\n" +
 	"\vRangeToLoad\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +

@@ -12,7 +12,7 @@ use std::thread::Scope;
 
 use parking_lot::Mutex;
 use tessera_map::{ClusterVersion, Map, Restored};
-use tessera_model::{CopyId, Span};
+use tessera_model::{Age, CopyId, Span};
 use tessera_protocol::Node;
 use tessera_protocol::backup::FirstCopy;
 use tessera_store::Store;
@@ -32,6 +32,8 @@ pub struct LoadOrder {
     pub ranges: Vec<RangeToLoad>,
     /// That at which the cluster will begin.
     pub version: ClusterVersion,
+    /// The rows that have gone by this are left out.
+    pub age: Age,
 }
 
 impl LoadOrder {
@@ -105,8 +107,6 @@ impl LoadError {
 /// One try at an order.
 struct Load {
     order: LoadOrder,
-    /// The rows stay in their own cluster.
-    is_recovery: bool,
     is_called_off: AtomicBool,
     bytes: AtomicU64,
     copies: Mutex<Vec<FirstCopy>>,
@@ -165,14 +165,7 @@ impl<'scope, 'env> Restore<'scope, 'env> {
             _ => {
                 self.call_off();
                 let (is_called_off, bytes, copies, failure) = Default::default();
-                let load = Arc::new(Load {
-                    order,
-                    is_recovery: node.map().is_some(),
-                    is_called_off,
-                    bytes,
-                    copies,
-                    failure,
-                });
+                let load = Arc::new(Load { order, is_called_off, bytes, copies, failure });
                 self.thread.give([Job::Load(load.clone())])?;
                 self.load.insert(load).clone()
             }

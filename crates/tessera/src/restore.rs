@@ -13,7 +13,7 @@ use std::hash::{BuildHasher, RandomState};
 use anyhow::Result;
 use tessera_archive::{Archive, Error, Location, Planned, despite_deletions};
 use tessera_map::{AutoLimits, Map, Restored, Revoked, Settings};
-use tessera_model::{Key, Span, Timestamp};
+use tessera_model::{Age, Key, Span, Timestamp};
 use tessera_node::{ArchivedSettings, LoadError};
 
 use self::expiry::{Expiry, FORCE, refusal_of_writes};
@@ -53,6 +53,8 @@ pub struct Restore {
     url: String,
     archive: Archive,
     at: Timestamp,
+    /// That of the cut, if the archive tells it.
+    age: Option<Age>,
     /// An import of lines has none. Of an import from a cluster, only the removed and revoked names count.
     archived: Option<ArchivedSettings>,
     is_import: bool,
@@ -73,7 +75,8 @@ impl Args {
                 note("the archive has no settings, as after an import, so the cluster gets the usual ones");
             }
             let lacks_outcomes = archive.lacks_outcomes()?;
-            Ok(Some(Restore { url, archive, at, archived, is_import, lacks_outcomes, force }))
+            let age = tessera_node::archived_age(&archive, at)?;
+            Ok(Some(Restore { url, archive, at, age, archived, is_import, lacks_outcomes, force }))
         });
         open.await
     }

@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessera_archive::{Archive, Cut, Note, NoteKind};
 use tessera_budget::Work;
-use tessera_model::{Age, Cell, CopyHash, CopyId, Row, Timestamp, Uuid, Version};
+use tessera_model::{Age, Cell, CopyHash, CopyId, Row, Uuid, Version};
 use tessera_protocol::backup::FirstCopy;
 use tessera_protocol::disk::BulkWork;
 use tessera_store::Store;
 
 use super::{Job, Load, LoadError, RangeToLoad};
-use crate::{ArchivedSettings, Error, Options, RevokedNames, ShippingError, archived_age, threads};
+use crate::{ArchivedSettings, Error, Options, RevokedNames, ShippingError, threads};
 
 /// Each takes two cores, and about 100 MB while it sorts slices.
 const RANGES_MAX: usize = 4;
@@ -140,9 +140,7 @@ impl<'a> Loader<'a> {
 
     fn write(&self, load: &Load, archive: &Archive, range: &RangeToLoad) -> Result<CopyHash, LoadError> {
         let plan = Note { kind: NoteKind::Plan, number: load.order.cut.at.0, hash: range.plan };
-        // L6: a new cluster with longer ticks would find them again. Founders of an older release would keep them.
-        let drops_gone_rows = !load.is_recovery && load.order.version.has_calendar();
-        let batches = read(archive.clone(), plan, drops_gone_rows).map_err(Error::Thread)?;
+        let batches = read(archive.clone(), plan, load.order.age).map_err(Error::Thread)?;
         let (mut copy, mut allowed_bytes) = (self.store.begin_first_copy(range.copy)?, 0);
         loop {
             let Batch { rows, bytes } = load.receive(&batches)?.map_err(ShippingError::from)?;
@@ -190,18 +188,10 @@ impl Load {
     }
 }
 
-fn read(
-    archive: Archive,
-    plan: Note,
-    drops_gone_rows: bool,
-) -> std::io::Result<Receiver<tessera_archive::Result<Batch>>> {
+fn read(archive: Archive, plan: Note, age: Age) -> std::io::Result<Receiver<tessera_archive::Result<Batch>>> {
     let (sender, batches) = mpsc::sync_channel(BATCHES_AHEAD);
-    let open = move || {
-        let age = if drops_gone_rows { archived_age(&archive, Timestamp(plan.number))? } else { None };
-        Ok((archive.planned_cut(plan)?, age.unwrap_or_default()))
-    };
-    threads::spawn("restore-read", move || match open() {
-        Ok((mut cut, age)) => while sender.send(next_batch(&mut cut, age)).is_ok() {},
+    threads::spawn("restore-read", move || match archive.planned_cut(plan) {
+        Ok(mut cut) => while sender.send(next_batch(&mut cut, age)).is_ok() {},
         Err(error) => drop(sender.send(Err(error))),
     })?;
     Ok(batches)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use tessera_api::{Invalid, pb};
 use tessera_map::{ClusterVersion, Restored};
-use tessera_model::{ClusterId, CopyId, Key, Span, Timestamp};
+use tessera_model::{Age, ClusterId, CopyId, Key, Span, Timestamp};
 use tessera_node::{Handle, LoadOrder, LoadStatus, RangeToLoad};
 use tonic::Status;
 
@@ -47,7 +47,8 @@ pub async fn load(
 }
 
 fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, Invalid> {
-    let pb::LoadRequest { url, source, at, horizon, development: _, ranges, cluster_version } = request;
+    let pb::LoadRequest { url, source, at, horizon, development: _, ranges, cluster_version, gone_until } =
+        request;
     let (mut covered, mut copies) = (Span::data().start, BTreeSet::new());
     let range = |pb::RangeToLoad { start, end, plan, fingerprint }| {
         let span = Span { start: Key::new(start), end: Key::new(end) };
@@ -62,5 +63,5 @@ fn order(admin: Option<String>, request: pb::LoadRequest) -> Result<LoadOrder, I
     })?;
     let cut = Restored { source: ClusterId(source), at: Timestamp(at), horizon: Timestamp(horizon) };
     let version = ClusterVersion::numbered(cluster_version).unwrap_or(ClusterVersion::NEWEST);
-    Ok(LoadOrder { url, admin, cut, ranges, version })
+    Ok(LoadOrder { url, admin, cut, ranges, version, age: Age(Timestamp(gone_until)) })
 }

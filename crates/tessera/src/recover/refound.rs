@@ -138,6 +138,7 @@ async fn load(cluster: &Cluster, archive: &Archive, at: Timestamp, sets: Vec<(Sp
         horizon: plans.iter().map(|plan| plan.horizon.0).max().unwrap_or_default(),
         development: map.settings().development,
         cluster_version: map.version().number(),
+        gone_until: 0,
         ranges,
     };
     try_join_all(orders.into_iter().map(|(node, ranges)| follow(cluster, node, request(ranges))))

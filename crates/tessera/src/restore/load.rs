@@ -43,7 +43,7 @@ pub async fn load(
     let spans = Vec::from_iter(map.ranges_over(&Span::data()).map(|range| range.span.clone()));
     let mut planned = restore.plan(spans.clone()).await?;
     loop {
-        let requests = requests(&restore.url, map, planned.0, &planned.1);
+        let requests = requests(restore, map, planned.0, &planned.1);
         let founders = founders.iter_mut().zip(requests).map(Founder::new).collect::<Result<_>>()?;
         let Err((name, status)) = follow(founders, patience).await else { return Ok(planned.0) };
         if status.code() == Code::Aborted {
@@ -61,7 +61,7 @@ pub async fn load(
     }
 }
 
-fn requests(url: &str, map: &Map, cut: Restored, plans: &[Planned]) -> Vec<pb::LoadRequest> {
+fn requests(restore: &Restore, map: &Map, cut: Restored, plans: &[Planned]) -> Vec<pb::LoadRequest> {
     let plans = BTreeMap::from_iter(map.ranges().map(|range| range.id).zip(plans));
     let ranges_of = |node| {
         map.held_by(node).filter_map(|range| {
@@ -72,13 +72,15 @@ fn requests(url: &str, map: &Map, cut: Restored, plans: &[Planned]) -> Vec<pb::L
         })
     };
     let request = |node| pb::LoadRequest {
-        url: url.into(),
+        url: restore.url.clone(),
         source: cut.source.0,
         at: cut.at.0,
         horizon: cut.horizon.0,
         development: map.settings().development,
         ranges: ranges_of(node).collect(),
         cluster_version: map.version().number(),
+        // L6: a cluster with longer ticks would find them again. Founders of an older release would keep them.
+        gone_until: restore.age.filter(|_| map.version().has_calendar()).unwrap_or_default().0.0,
     };
     map.members().map(|member| request(member.id)).collect()
 }

@@ -37,14 +37,14 @@ explains that. It was found by asking where the row's going stands in R6's order
 - While the horizon lags, at each step, a range's votes wait until the attempts from before it are decided. That is a round trip, or 2 s beside an attempt in doubt. By default it happens every 5.6 minutes.
 - While it lags, an attempt whose vote would lie over 2 s above its id is refused, and tried again. Rows go 3 s later still.
 - A scan waits for an earlier one over the same keys if a tick lies between them. So does a read of a row that has gone, or is not loaded yet.
-- The map's header holds up to 16 earlier limits. Each node that ships slices stores one small object for each step.
+- The map's header holds up to 256 earlier limits, or 4.6 kB, until a retention after the lag. Each node that ships slices stores one small object for each step.
 - A transfer pays a few comparisons. That was not measured, since the machine was shared.
 
 ## What is left
 
 - A snapshot or an export can differ from a transaction on the rows that go at one step, if the opener or all voters of that transaction had not heard of the step 3 s after it was proposed. Only the lease above would close that.
 - An archive of version 10 has no calendar, and may not get one. Its exports go by the timestamp, and by their machine's clock.
-- If the archive is away for more than 16 steps of a lag, an export of that time lacks some expired rows that reads still found.
+- If the archive is away for more than 256 steps of a lag, which is a day by default, an export of that time lacks some expired rows that reads still found. A recovery that comes so late overlooks them too.
 - A vote that is cast again after a disk has lost it keeps to the 2 s, but does not wait for lower limits.
 
 ## Wrong guesses
@@ -53,4 +53,5 @@ explains that. It was found by asking where the row's going stands in R6's order
 - No seed had a lagging horizon for long. Three quarters of those with lifetimes are now founded with one. Without L3's wait, 1 of 400 such seeds fails at version 10, and none of 250 at version 11, so the scripts carry most of the proof.
 - Comparing a stalled share's age with the voter's, after rounding, lets two limits within one tick pass each other. The limits themselves are compared.
 - The founders of a restore first read the calendar themselves. An independent, model-run test showed that their keys may not list objects, so the command now tells them the age.
+- The map first kept 16 limits. The same kind of test showed that an export and a recovery outlive those.
 - The calendar was first stored as JSON, from which a timestamp cannot be read back. The first export showed that.

@@ -14,8 +14,8 @@ use super::Map;
 /// Rows outlast their lifetimes by so many steps and this much. The vouched time is up to two steps old, a clock is
 /// believed within two seconds, and a step needs its notice.
 const GRACE: (u32, Duration) = (4, Duration::from_secs(5));
-/// More than can end within one notice. With the default retention they go back an hour and a half.
-const STALLS_KEPT: usize = 16;
+/// They go back about one retention, and so outlast an archive that is away, or a range that awaits its recovery.
+const STALLS_KEPT: usize = 256;
 
 /// The timestamps from `limit` up to `until` all have the age of `limit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ impl Stalls {
         if time >= self.latest_from {
             return latest;
         }
-        let stall = self.recent.iter().find(|stall| time < stall.until);
+        let stall = self.recent.get(self.recent.partition_point(|stall| stall.until <= time));
         Ageing { limit: stall.map(|stall| stall.limit).or(latest.limit), ..latest }
     }
 

@@ -48,6 +48,10 @@ impl FellowProofs {
         }
     }
 
+    pub fn cover_all(&self) -> bool {
+        self.is_all_proved
+    }
+
     pub fn cover(&self, id: ShareId) -> bool {
         self.is_all_proved || self.proved.contains(&id)
     }

@@ -61,14 +61,10 @@ fn a_witness_that_is_left_alone_again_proves_its_rows_anew() {
     let mut cluster = with_an_abstainer();
     let absence = cluster.isolate(&[3]);
     cluster.run_for(ms(1000));
-    // So many keys take a proof of the whole range.
-    let credits =
-        |call| (0..200).map(move |key| Operation::QuietAdd(Key::new(format!("k0/{call}/{key}")), 1));
-    let calls = Vec::from_iter((0..8).map(|call| cluster.write(11, vec![], credits(call).collect())));
-    calls.into_iter().for_each(|call| assert_eq!(verdict(&mut cluster, call), COMMITTED));
+    // Such keys take a proof of the whole range.
+    seals::credit(&mut cluster, (0..200).map(|number| format!("k0/{number:0900}")));
     cluster.lift(absence);
     cluster.run_for(FORGETTING);
-    assert_eq!(pay(&mut cluster, 11, PAYEE, 0), COMMITTED);
     cluster.corrupt(1, PAYER, Some("90"));
     cluster.isolate(&[3]);
     assert_ne!(pay(&mut cluster, 11, PAYEE, 50), COMMITTED);

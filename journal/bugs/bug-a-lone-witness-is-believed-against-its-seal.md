@@ -21,6 +21,9 @@ only from the last packet of the convicted node.
 **Wrong guess.** The plan was that a stranded replica should not abstain at all. That would have brought back
 [an older stall](a-stranded-witness-stops-a-range-that-has-a-copy.md), in which a witness and its copy agree and only wait for the third.
 
+**Failed first.** A proof of the whole range outlasted the absent voter's return if nobody asked for an abstention meanwhile. It was also dropped whenever the replica
+tried for a backlog, and so begun again. A mutant that survived showed both.
+
 **What remains.** A row that is wrong under a matching seal, or goes wrong after its proof, is still believed. So is any row at cluster version 9,
 which has no seals, or beside an abstainer of release 0.10.0. An abstention names no witness. So if the wrong replica speaks and dies, and a right one
 passes its proof and is then cut off from the listener, the first is believed. That was found by reading.

@@ -41,6 +41,8 @@ Only current holders are asked. So if all replicas of a range move while the arc
 - I required a majority for every last copy. `range recover` waits until the survivor has shipped, and so waited for ever. A lost range now needs none.
 - A restarted node asks about times that the others have dropped as archived, and they may have restarted too. So it looks in the archive before it ships a last copy.
 - My first fault, which keeps writes from a log, missed one kind of edit, and two new tests passed without any false log. A third, which expects the times to be held back, showed that.
+- The two stories of the declined payment passed without their fixes. One lacked a backlog that outlasts restarts. The other showed a fault of mine: a holder that told an asker what is archived was taken
+  to be shipping, and was left the range for up to a minute.
 
 ## Cost
 

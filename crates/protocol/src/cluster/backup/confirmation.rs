@@ -98,6 +98,10 @@ impl Confirmation {
         self.round = Some(Round { held, nonce, since, awaited });
     }
 
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.round.is_some() && self.silent.contains(&node)
+    }
+
     /// Returns whether the round has waited for it.
     pub fn hear(&mut self, from: NodeId, testimony: Testimony) -> bool {
         let round = self.round.as_mut().filter(|round| round.nonce == testimony.nonce);

@@ -154,6 +154,10 @@ impl Shipping {
             return;
         }
         self.archived.extend(regions.iter().cloned());
+        // It may only be answering a question, and be unable to ship.
+        if self.confirmation.awaits(from) {
+            return;
+        }
         for Region { span, times } in regions {
             for range in context.map.ranges_over(span).filter(|range| range.holders().contains(&from)) {
                 let rank = |node: NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), range.id.0);

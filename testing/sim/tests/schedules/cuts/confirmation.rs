@@ -22,7 +22,7 @@ fn commit_beside_the_log_of(cluster: &mut Script, machine: u32) {
 
 /// 3 declines a payment on a wrong balance, and dies before anybody has compared that. The others forget their checks.
 fn decline_unseen(versions: Versions, plant: fn(&mut Script, u32, &str, Option<&str>)) -> Script {
-    let mut cluster = opened(Plan { versions, ..plan(&[&[1, 2, 3]]) });
+    let mut cluster = opened(Plan { versions, backlogs_last: true, ..plan(&[&[1, 2, 3]]) });
     cluster.start_full_backup(OPERATOR, TICK);
     cluster.run_for(FORGETTING * 2);
     cluster.take_archive_away(OUTAGE);

@@ -15,6 +15,10 @@ take their regions away. Treating `a` as `eu/a` has no answer when two regions h
 
 **Wrong guess.** The first test only relabelled the nodes, and passed without the fix, since nothing then needs to move. It now drains a node.
 
+**The fix's own bugs.** An independent, model-run test of the fix used five replicas, as the system range has by default. Five labels still made the limit one replica
+for each zone, which three zones cannot meet. So a drain waited for ever, and a repair saw no difference between a zone's second replica and its third. The limit now counts
+zones by the same relation. The first tests had only three replicas.
+
 **Cost.** Fair shares still count the two labels as two zones, so bytes may be uneven until all nodes have a region. The clocks' votes do so too.
 
-**Tests.** `a_zone_stays_one_while_only_some_of_its_nodes_have_a_region` and `a_majority_in_a_zone_is_seen_under_both_its_labels`, in the placement tests.
+**Tests.** `five_replicas_are_drained_and_spread_while_only_some_nodes_have_a_region`, `a_zone_stays_one_while_only_some_of_its_nodes_have_a_region` and `a_majority_in_a_zone_is_seen_under_both_its_labels`, in the placement tests.

@@ -136,8 +136,23 @@ impl<'a> Zones<'a> {
             (1..replicas).find(|&limit| room(limit) >= replicas).unwrap_or(replicas)
         };
         let per_region = lowest(&|limit| in_regions(limit, replicas));
-        let per_zone = lowest(&|limit| in_regions(per_region, limit) + room(&self.loose, limit));
+        let distinct = self.sizes_of_distinct_zones();
+        let per_zone = lowest(&|limit| {
+            let by_labels = in_regions(per_region, limit) + room(&self.loose, limit);
+            by_labels.min(distinct.iter().map(|&size| size.min(limit)).sum())
+        });
         Shape { replicas, per_region, per_zone }
+    }
+
+    /// A zone without a region counts as one with all that it [may be](Place::may_share_zone).
+    fn sizes_of_distinct_zones(&self) -> Vec<usize> {
+        let plain = self.places.values().filter(|place| place.is_plain && self.sizes[place.zone] > 0);
+        let plain = BTreeMap::from_iter(plain.map(|place| (place.plain_label, place.zone)));
+        let mut sizes = vec![0; self.count()];
+        for place in self.places.values() {
+            sizes[*plain.get(&place.plain_label).unwrap_or(&place.zone)] += self.sizes[place.zone];
+        }
+        sizes
     }
 
     /// The share of a node in each zone.

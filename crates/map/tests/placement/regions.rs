@@ -167,6 +167,21 @@ fn a_zone_stays_one_while_only_some_of_its_nodes_have_a_region() {
 }
 
 #[test]
+fn five_replicas_are_drained_and_spread_while_only_some_nodes_have_a_region() {
+    const ZONES: [&str; 9] = ["a", "b", "c", "a", "b", "c", "a", "b", "c"];
+    for (relabelled, drained) in (1..9).flat_map(|count| (1..=9).map(move |node| (count, NodeId(node)))) {
+        let mut cluster = Cluster::found_in(&ZONES, 6, 5);
+        for (node, zone) in (1..).zip(&ZONES[..relabelled]) {
+            relabel(&mut cluster, node, &format!("eu/{zone}"));
+        }
+        cluster.make(Change::Drain(drained));
+        cluster.settle();
+        assert_eq!(cluster.map.held_by(drained).count(), 0, "after n{relabelled}");
+        assert!(exposed(&cluster).iter().all(|site| *site == Site::Region("eu")), "after n{relabelled}");
+    }
+}
+
+#[test]
 fn a_majority_in_a_zone_is_seen_under_both_its_labels() {
     let mut cluster = Cluster::found_in(&["a", "a", "b"], 1, 3);
     relabel(&mut cluster, 1, "eu/a");

@@ -11,10 +11,13 @@ It also cut the key of a split, and a limit of 128 bytes cut the prefix of a pur
 
 **Fix.** A write's line has all its keys and its whole home key. An action's line has room for the longest key. Reasons keep their limit.
 
-**Cost.** A line can be as large as its request's keys.
+**The fix's own bug.** An independent, model-run test of the fix sent transactions of 1,000 keys. Their lines of 2 MB filled the log's queue of 1 MiB, and
+another admin's writes and some denials got no line. Long lines now have 8 MiB of their own, and a write with over 1 KiB of keys is refused as overload while that is full.
+
+**Cost.** A line can be as large as its request's keys, and an admin's bulk writes go no faster than the log.
 
 **What stays open.** Beyond 1,000 writes a minute for one name and node, writes are only counted, so an admin can hide one behind a flood.
 Two cures were weighed and not built. Refusing the further writes would stop every program that uses an admin's certificate, `tessera bench`
 among them. Logging them all would write about 30 MB a second at the peak, and journald drops lines long before that. The feed has every write.
 
-**Test.** `audit::an_admins_lines_have_every_key_whole`.
+**Test.** `audit::an_admins_lines_have_every_key_whole`, and `long_lines_crowd_out_no_short_ones` in `tessera-server`. `audit::a_flood_of_writes_hides_none` is expected to fail.

@@ -17,6 +17,9 @@ use tokio::time::timeout;
 
 /// Lines that somebody waits for may take as much again.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
+/// Longer lines have room of their own, so that they crowd out no others. Whoever logs one first [asks](has_room_for_a_long_line).
+const SHORT_LINE_BYTES_MAX: usize = 32 << 10;
+const QUEUED_LONG_BYTES_MAX: usize = 8 << 20;
 /// How long anyone waits for the log.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For a stderr that was opened so as not to block.
@@ -34,22 +37,38 @@ struct Queue {
     lines: VecDeque<(Vec<u8>, Option<oneshot::Sender<()>>)>,
     /// With those of the line that is being written.
     bytes: usize,
+    /// The long lines' part of those.
+    long_bytes: usize,
     lost: u64,
 }
 
 impl Queue {
     const fn new() -> Self {
-        Self { lines: VecDeque::new(), bytes: 0, lost: 0 }
+        Self { lines: VecDeque::new(), bytes: 0, long_bytes: 0, lost: 0 }
     }
 
     fn push(&mut self, line: &[u8], receipt: Option<oneshot::Sender<()>>) {
-        if self.bytes < QUEUED_BYTES_MAX * if receipt.is_some() { 2 } else { 1 } {
+        let has_room = match long_bytes(line) {
+            0 => self.bytes - self.long_bytes < QUEUED_BYTES_MAX * if receipt.is_some() { 2 } else { 1 },
+            // Several threads may have asked at once.
+            _ => self.long_bytes < 8 * QUEUED_LONG_BYTES_MAX,
+        };
+        if has_room {
             self.bytes += line.len();
+            self.long_bytes += long_bytes(line);
             self.lines.push_back((line.into(), receipt));
         } else {
             self.lost += 1;
         }
     }
+}
+
+fn long_bytes(line: &[u8]) -> usize {
+    if line.len() > SHORT_LINE_BYTES_MAX { line.len() } else { 0 }
+}
+
+pub fn has_room_for_a_long_line() -> bool {
+    QUEUE.lock().long_bytes < QUEUED_LONG_BYTES_MAX
 }
 
 /// Stderr, but it never blocks.
@@ -101,6 +120,7 @@ fn write_lines() {
 
         let mut queue = QUEUE.lock();
         queue.bytes -= line.len();
+        queue.long_bytes -= long_bytes(&line);
         queue.lost += u64::from(!is_written);
         let (lost, has_caught_up) = (queue.lost, is_written && queue.lines.is_empty());
         drop(queue);
@@ -143,11 +163,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn long_lines_crowd_out_no_short_ones() {
+        let mut queue = Queue::new();
+        (0..4).for_each(|_| queue.push(&vec![b'x'; QUEUED_BYTES_MAX], None));
+        queue.push(b"denied", None);
+        assert_eq!((queue.lines.len(), queue.lost), (5, 0));
+    }
+
+    #[test]
     fn a_full_queue_counts_what_it_drops_and_keeps_room_for_audited_calls() {
-        let (mut queue, line) = (Queue::new(), vec![0; QUEUED_BYTES_MAX / 4]);
-        (0..6).for_each(|_| queue.push(&line, None));
-        assert_eq!((queue.lines.len(), queue.lost), (4, 2));
-        (0..6).for_each(|_| queue.push(&line, Some(oneshot::channel().0)));
-        assert_eq!((queue.lines.len(), queue.lost), (8, 4));
+        let (mut queue, line) = (Queue::new(), vec![0; QUEUED_BYTES_MAX / 32]);
+        (0..34).for_each(|_| queue.push(&line, None));
+        assert_eq!((queue.lines.len(), queue.lost), (32, 2));
+        (0..34).for_each(|_| queue.push(&line, Some(oneshot::channel().0)));
+        assert_eq!((queue.lines.len(), queue.lost), (64, 4));
     }
 }

@@ -11,6 +11,9 @@ Status: fixed.
 **Fix.** The note has both, where they differ from what a reader would assume. It is JSON, and release 0.10.0 skips the fields that it does not
 know, so this works before an upgrade is finalized. Of the header's other fields, hot keys are found anew, and recoveries are kept by their own notes.
 
+**What the first fix missed.** An independent, model-run test of it upgraded a cluster that had a quota. A note is numbered by its epoch, and a restart makes none, so the note of
+0.10.0 stayed. A node now stores its own beside one of the same epoch that differs, and readers take the longer.
+
 **Cost.** While a node of 0.10.0 runs, it may store a newer note without them.
 
-**Test.** `quotas::a_restore_keeps_the_quotas_and_the_limits_that_an_operator_has_set`.
+**Test.** `quotas::a_restore_keeps_the_quotas_and_the_limits_that_an_operator_has_set`, and `a_note_of_the_last_release_does_not_hide_the_quotas_of_its_epoch` in `tessera-node`.

@@ -78,9 +78,14 @@ impl ArchivedSettings {
         archive: &Archive,
         number: Option<u64>,
     ) -> tessera_archive::Result<Option<(u64, Self)>> {
-        let newest = archive.notes(NoteKind::Settings)?.pop();
-        let Some(note) = newest.filter(|note| Some(note.number) > number) else { return Ok(None) };
-        Ok(Some((note.number, archive.decoded_note(note, |content| serde_json::from_slice(content).ok())?)))
+        let notes = archive.notes(NoteKind::Settings)?;
+        let newest = notes.last().map(|note| note.number).filter(|&newest| Some(newest) > number);
+        let decode = |content: &[u8]| Some((content.len(), serde_json::from_slice(content).ok()?));
+        let of_epoch = notes.into_iter().filter(|note| Some(note.number) == newest);
+        let all: Vec<_> =
+            of_epoch.map(|note| archive.decoded_note(note, decode)).collect::<Result<_, _>>()?;
+        // Two releases may each have stored one map's settings, and the later keeps more of them.
+        Ok(newest.zip(all.into_iter().max_by_key(|&(bytes, _)| bytes).map(|(_, settings)| settings)))
     }
 }
 
@@ -112,7 +117,7 @@ impl SettingsNote {
             Some(note) if note.number >> EPOCH_BITS > map.removals() => {
                 return Err(ShippingError::MissedRemoval);
             }
-            Some(note) if note.number >= number => {}
+            Some(note) if note.number > number => {}
             Some(note)
                 if note.number >> EPOCH_BITS == map.removals()
                     && archive.note(note).is_ok_and(|content| *content == self.content.1) => {}
@@ -173,6 +178,24 @@ mod tests {
     use tessera_model::{ClusterId, NodeId, Span};
 
     use super::*;
+
+    #[test]
+    fn a_note_of_the_last_release_does_not_hide_the_quotas_of_its_epoch() {
+        let folder = tempfile::tempdir().unwrap();
+        for rows in 1..10 {
+            let url = format!("file://{}/{rows}", folder.path().display());
+            let archive = Archive::create(&url, ClusterId(1), Options::new(|_| true)).unwrap();
+            let without = Map::found(ClusterId(1), Settings::default(), vec![], vec![]);
+            let quota = Quota { requests: None, rows: std::num::NonZeroU64::new(rows) };
+            for map in [without.clone(), without.with_quotas([("reports".into(), quota)].into())] {
+                SettingsNote::default().check(&archive, &map).unwrap();
+            }
+            assert_eq!(
+                ArchivedSettings::read(&archive).unwrap().unwrap().quotas.get("reports"),
+                Some(&quota)
+            );
+        }
+    }
 
     #[test]
     fn a_removal_is_archived_without_its_seal_and_stops_a_node_that_missed_it() {

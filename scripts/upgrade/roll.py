@@ -85,12 +85,13 @@ def check_logs(cluster: Cluster, names: list[str] = NAMES) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", nargs="?", type=Path, help="the older binary (default: built from git)")
+    parser.add_argument("--release", default=LAST_RELEASE, help="the commit to build for that")
     parser.add_argument("--new", type=Path, default=ROOT / "target/release/tessera")
     parser.add_argument("--rate", type=int, default=2000, help="transfers a second")
     parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--base-port", type=int, default=7401)
     options = parser.parse_args()
-    old, new = (options.old or build_old(LAST_RELEASE)).resolve(), options.new.resolve()
+    old, new = (options.old or build_old(options.release)).resolve(), options.new.resolve()
 
     with temporary_cluster(old, len(NAMES), options.base_port) as cluster:
         os.environ["TESSERA_ARCHIVES"] = archive = f"file://{cluster.folder}/archive"

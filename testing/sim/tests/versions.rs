@@ -26,6 +26,11 @@ fn seeds_pass_that_finalize_in_the_storm() {
 }
 
 #[test]
+fn seeds_pass_that_finalize_from_version_9() {
+    passes_and_finalizes(Versions::FromNine);
+}
+
+#[test]
 fn seeds_pass_that_migrate_from_version_7() {
     passes_and_finalizes(Versions::FromSeven);
 }

@@ -132,8 +132,12 @@ fn disown_a_replica_that_is_never_refilled() -> (Dev, [String; 2]) {
     dev.via = survivor.clone().leak();
     dev.signal(leaver, Signal::KILL);
     // It is refused while the others are slow to say that they have all that this disk has.
-    eventually("it is disowned", || {
-        (dev.run(&format!("node disown {leaver}")).code == Some(0)).then_some(())
+    eventually("it is disowned", || match dev.run(&format!("node disown {leaver}")) {
+        ended if ended.code == Some(0) => Some(()),
+        ended => {
+            ended.fails(4, "bring its other replicas back");
+            None
+        }
     });
     (dev, [leaver.clone(), dead.clone()])
 }

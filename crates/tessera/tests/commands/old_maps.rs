@@ -92,8 +92,10 @@ fn no_command_judges_by_an_old_map() {
 
     dev.via = "n1";
     dev.has_its_first_map();
+    let old = dev.json("status")["epoch"].take();
     eventually("the others answer in time", || {
-        let is_new = dev.json("status --probe")["epoch"] != 1 && dev.json("settings")["moves_per_node"] == 7;
+        let is_new =
+            dev.json("status --probe")["epoch"] != old && dev.json("settings")["moves_per_node"] == 7;
         (is_new && dev.run("cert revoked").succeeds() == "mallory").then_some(())
     });
     dev.run(&format!("range merge {middle}")).succeeds();

@@ -32,7 +32,7 @@ fn committed(cluster: &mut Script, call: usize) {
 fn finalize(cluster: &mut Script) {
     cluster.propose(1, Change::Finalize { version: 10, last_node: cluster.map().last_node() });
     cluster.run_until(|cluster| {
-        (1..=3).all(|machine| cluster.node(machine).map().unwrap().version() == ClusterVersion::NEWEST)
+        (1..=3).all(|machine| cluster.node(machine).map().unwrap().version() == ClusterVersion::V10)
     });
 }
 

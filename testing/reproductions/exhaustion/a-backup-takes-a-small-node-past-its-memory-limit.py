@@ -10,7 +10,6 @@ The parts of a base and the orders of slices keep their full size, however littl
 With CONTROL=1 no backup is started.
 """
 
-import re
 import time
 
 from small_cluster import CONTROL, need, play
@@ -33,9 +32,7 @@ def story() -> tuple[bool, str]:
         """Counts only anonymous memory, which the kernel cannot take back."""
         end, most = time.monotonic() + seconds, 0
         while time.monotonic() < end:
-            for node in cluster.ports:
-                status = (cluster.proc(node) / "status").read_text()
-                most = max(most, int(re.search(r"RssAnon:\s+(\d+)", status)[1]) >> 10)
+            most = max(most, *(cluster.memory_mib(node, "RssAnon") for node in cluster.ports))
             time.sleep(0.1)
         return most
 

@@ -33,9 +33,12 @@ def story() -> tuple[bool, str]:
                     int(books.get("bank/alice/balance").value) == number + 1,
                     "the snapshot has another balance",
                 )
-    is_bounded = until(PATIENCE, lambda: len(cluster.files("n1")) <= TABLES_MAX)
+    is_bounded = until(PATIENCE, lambda: len(cluster.store_files("n1")) <= TABLES_MAX)
     open_files = len(list(cluster.proc("n1").glob("fd/*")))
-    return is_bounded, f"a node at rest has {len(cluster.files('n1'))} tables and {open_files} open files"
+    return (
+        is_bounded,
+        f"a node at rest has {len(cluster.store_files('n1'))} tables and {open_files} open files",
+    )
 
 
 play(story)

@@ -1,6 +1,7 @@
-"""Small nodes, each as on a machine of its own, whose links can be cut, whose rows can be wrong, and whose ranges can be lost."""
+"""Nodes, each as on a machine of its own, whose links can be cut, whose rows can be wrong, and whose ranges can be lost."""
 
 import base64
+import contextlib
 import json
 import signal
 import subprocess
@@ -12,11 +13,16 @@ from typing import Any
 import grpc
 
 from groups import in_group
-from small_cluster import Cluster, NotStaged, need, until, verdict
+from relayed_nodes import Relay
+from secure_cluster import SecureCluster
+from small_cluster import CHANNEL, Cluster, NotStaged, need, until, verdict
+from tessera import Client
 from tessera._wire import tessera_pb2 as pb
 from watched_cluster import BEGAN, WatchedCluster, say
 from wrong_tables import spoil
 
+# How far a relay's port lies from its node's first.
+RELAY = 1001
 Story = Callable[[], tuple[bool, str]]
 
 
@@ -29,7 +35,7 @@ def until_staged(story: Story) -> Story:
                 return story()
             except NotStaged as error:
                 say("not staged:", error)
-                Cluster.all.pop().close()
+                Cluster.all[-1].close()
         return story()
 
     return again
@@ -49,8 +55,19 @@ def told(call: grpc.Future) -> str:
 
 
 class FaultyCluster(WatchedCluster):
-    def __init__(self, count: int, zones: str = "a", flags: Sequence[str] = ()) -> None:
-        super().__init__(count, flags, zones, small=True)
+    """The nodes in `far` hear their peers through relays, which `delay` slows."""
+
+    def __init__(
+        self,
+        count: int,
+        zones: str = "a",
+        flags: Sequence[str] = (),
+        far: str = "",
+        archive: str | None = None,
+        small: bool = True,
+    ) -> None:
+        self.relays: dict[str, Relay | None] = dict.fromkeys(far.split())
+        super().__init__(count, flags, zones, small=small, archive=archive)
         self.report_file = self.folder / "report.json"
 
     def close(self) -> None:
@@ -62,7 +79,16 @@ class FaultyCluster(WatchedCluster):
         return Path("/dev/shm") / self.folder.name / node
 
     def wrapper(self, node: str) -> list[str]:
-        return [*in_group(self.ports[node]), "env", f"TESSERA_ANCHORS={self.anchors(node)}"]
+        port = self.ports[node]
+        words = [*in_group(port), "env", f"TESSERA_ANCHORS={self.anchors(node)}"]
+        if node in self.relays:
+            self.relays[node] = self.relays[node] or Relay(port + RELAY, port + 1)
+            words.append(f"TESSERA_PEER_ADVERTISE=127.0.0.1:{port + RELAY}")
+        return words
+
+    def delay(self, seconds: float) -> None:
+        for relay in self.relays.values():
+            relay.delay = seconds
 
     def freeze(self, *nodes: str) -> None:
         self.signal(signal.SIGSTOP, *nodes)
@@ -74,7 +100,11 @@ class FaultyCluster(WatchedCluster):
         """No packet passes between these nodes and those. Clients and the archive still reach all."""
         pairs = [(self.ports[one], self.ports[other]) for one in ones.split() for other in others.split()]
         self.filter(
-            *(f"meta skgid {a} tcp dport {b + 1} drop;" for pair in pairs for a, b in (pair, pair[::-1]))
+            *(
+                f"meta skgid {a} tcp dport {{ {b + 1}, {b + RELAY} }} drop;"
+                for pair in pairs
+                for a, b in (pair, pair[::-1])
+            )
         )
 
     def filter(self, *rules: str) -> None:
@@ -143,3 +173,29 @@ class FaultyCluster(WatchedCluster):
             if done.returncode
             else {base64.b64decode(it["key"]).decode(): base64.b64decode(it["value"]) for it in rows}
         )
+
+
+class GuardedCluster(SecureCluster, FaultyCluster):
+    """The same under TLS."""
+
+    def is_ready(self, node: str) -> bool:
+        with contextlib.suppress(OSError):
+            return super().is_ready(node)
+        return False
+
+    def client(self, holder: str) -> Client:
+        return Client(self.addresses, certs=self.certs(holder))
+
+    def call_as(self, holder: str, node: str, method: str, request: bytes) -> bytes | str:
+        """The answer on a new connection, or the name of the error."""
+        credentials = grpc.ssl_channel_credentials(*self.files(holder))
+        with grpc.secure_channel(self.address(node), credentials, CHANNEL) as channel:
+            call = channel.unary_unary(f"/tessera.v1.{method}").future(request, timeout=60)
+            return call.code().name if call.exception() else call.result()
+
+    def audit(self) -> list[dict[str, Any]]:
+        """It needs `--log-format json`."""
+        lines = (
+            line for node in self.ports for line in (self.folder / f"{node}.log").read_text().splitlines()
+        )
+        return [json.loads(line) for line in lines if '"audit"' in line]

@@ -52,9 +52,10 @@ class WatchedCluster(Cluster):
         small: bool = False,
         pinned: bool = False,
         disk: str = "",
+        archive: str | None = None,
     ) -> None:
         self.pinned, self.disk, self.spawned = pinned and zones, disk, []
-        super().__init__(count, flags, zones, small=small)
+        super().__init__(count, flags, zones, archive, small)
         self.addresses = [self.address(node) for node in self.ports]
 
     def _on_core(self, number: int) -> list[str]:
@@ -63,6 +64,16 @@ class WatchedCluster(Cluster):
 
     def wrapper(self, node: str) -> list[str]:
         return self._on_core(self.pinned.index(self.zones[node])) if self.pinned else []
+
+    def preload(self, source: str, **variables: object) -> list[str]:
+        """The wrapper under which a node has this C file of the library preloaded."""
+        library = self.folder / f"{source}.so"
+        if not library.exists():
+            subprocess.run(
+                ["cc", "-O2", "-shared", "-fPIC", "-w", "-o", library, Path(__file__).with_name(source)],
+                check=True,
+            )
+        return ["env", f"LD_PRELOAD={library}", *(f"{name}={value}" for name, value in variables.items())]
 
     def start(self, *nodes: str, wait: bool = True) -> None:
         for folder in (self.folder / node for node in nodes if self.disk and node not in self.processes):
@@ -137,7 +148,7 @@ class WatchedCluster(Cluster):
         for leaver, comer in zip(sorted(has - wanted), sorted(wanted - has), strict=True):
             self.move(key, leaver, comer)
 
-    def files(self, node: str, pattern: str = "*.sst") -> dict[str, int]:
+    def store_files(self, node: str, pattern: str = "*.sst") -> dict[str, int]:
         """The sizes of those files of its store, by their names."""
         sizes = {}
         for path in (self.folder / node).glob(f"current/store/rows-v*/{pattern}"):
@@ -146,10 +157,13 @@ class WatchedCluster(Cluster):
         return sizes
 
     def mebibytes(self, pattern: str = "*.sst") -> list[float]:
-        return [round(sum(self.files(node, pattern).values()) / 2**20, 1) for node in self.ports]
+        return [round(sum(self.store_files(node, pattern).values()) / 2**20, 1) for node in self.ports]
 
     def proc(self, node: str) -> Path:
         return Path(f"/proc/{self.processes[node].pid}")
+
+    def memory_mib(self, node: str, figure: str) -> int:
+        return int(re.search(rf"{figure}:\s+(\d+)", (self.proc(node) / "status").read_text())[1]) >> 10
 
     def fill(self, prefixes: Sequence[str], batches: int, rows: int = 8, size: int = 64 << 10) -> None:
         """Puts so many batches of rows that do not compress under each prefix. By default two make a mebibyte."""

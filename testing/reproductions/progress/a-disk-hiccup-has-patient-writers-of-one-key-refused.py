@@ -13,24 +13,20 @@ With CONTROL=1 no sync stalls.
 
 import collections
 import struct
-import subprocess
 import time
-from pathlib import Path
 
 from small_cluster import CONTROL, need, play
 from tessera._wire import tessera_pb2 as pb
 from watched_cluster import WatchedCluster, write
 
-MACHINE, KEY = Path(__file__).parents[1] / "lib/machine.c", "acct/1"
+KEY = "acct/1"
 
 
 class Stalling(WatchedCluster):
     def wrapper(self, node: str) -> list[str]:
-        library, dials = self.folder / "machine.so", self.folder / f"{node}.machine"
-        if not library.exists():
-            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, MACHINE], check=True)
+        dials = self.folder / f"{node}.machine"
         dials.write_bytes(bytes(24))
-        return ["env", f"LD_PRELOAD={library}", f"MACHINE={dials}"]
+        return self.preload("machine.c", MACHINE=dials)
 
     def slow_syncs(self, nodes: list[str], micros: int) -> None:
         for node in nodes:

@@ -46,10 +46,12 @@ def story() -> tuple[bool, str]:
         cluster.start("n3", wait=False)
     cluster.wake("n1", "n3", "n7", "n8", "n9")
     is_paid = (call.done() and told(call) == "COMMITTED") or cluster.settle("n4", overdraft) == "COMMITTED"
-    told(cluster.doubtful)
+    small = told(cluster.doubtful)
     time.sleep(2 * FORGETTING)
     balances = cluster.balances("n4", PAYER, PAYEE)
-    is_right = not is_paid and credited != AMOUNT and balances == [HAS - 1, 0]
+    is_declined = not is_paid and credited != AMOUNT
+    need(not (is_declined and small != "COMMITTED" and balances == [HAS, 0]), f"the small debit is {small}")
+    is_right = is_declined and balances == [HAS - 1, 0]
     return (
         is_right,
         f"an overdraft is {'' if is_paid else 'not '}confirmed, and its payee read {credited}. Both end with {balances}",

@@ -1,12 +1,9 @@
 #!/usr/bin/env python3
-"""A replay that a range waits for gives way to another range's transactions.
+"""A quiet range must not wait for a replay that gives way to another range's transactions (promise 7).
 
-Three nodes have a busy range of accounts, and a large, quiet range of a shop. The disk of n2 is replaced. n3 is then
-stopped for a minute, and comes back to crowded cores. The shop's range answers nothing until n3 has replayed a second's
-work, which takes 12 s or more. That breaks promise 7.
-
-Whether a range needs a straggler is judged by who answers probes, which leaves out that n2 is no witness until its copy
-is verified.
+Three nodes have a busy range of accounts, and a large, quiet range of a shop. The disk of n2 is replaced, and the
+operator waits until it is ready. n3 is then stopped for a minute, and comes back to crowded cores. The shop's payments
+must go on.
 
 With CONTROL=1, n2 is restarted on its own disk. It needs 3 GB under $TMPDIR.
 """

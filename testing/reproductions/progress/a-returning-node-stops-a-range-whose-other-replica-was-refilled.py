@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A node's return stops a range that served without it, if another replica of that range was refilled shortly before.
+"""A node's return must not stop a range that served without it, if the operator has waited for /readyz (promise 7).
 
 The disk of n2 is replaced, and the operator waits until it is ready and nothing moves. n3 is then stopped for a minute,
-and payments go on. When n3 comes back, they stop until it has replayed all that it has missed. That breaks promise 7.
-
-Until its copy is verified, n2 is no witness. While n3 is absent n1 is believed alone, but once n3 answers probes its
-word is needed, and it gives none while it replays.
+and payments go on. They must go on while n3 replays what it has missed. That needs n2 as a witness, so it may be ready
+only once its copy is verified.
 
 With CONTROL=1, n2 is restarted on its own disk. It needs 3 GB under $TMPDIR.
 """

@@ -346,17 +346,38 @@ fn pins(cluster: &Script) -> [usize; 3] {
 fn the_sendings_of_one_opening_take_one_place() {
     let mut cluster = cluster(ONE);
     let first = cluster.snapshot(7);
-    let twins = [8, 9, 7, 8].map(|machine| {
+    let twin = |cluster: &mut Script, machine| {
         let twin = cluster.begin_twin(machine, first);
         cluster.await_snapshot(twin).err()
-    });
-    assert_eq!(twins, [None, None, None, Some(SnapshotFailure::TooMany)]);
+    };
+    assert_eq!([8, 9, 7].map(|machine| twin(&mut cluster, machine)), [None, None, None]);
+    assert_eq!(fill_places(&mut cluster), 63);
+    assert_eq!(twin(&mut cluster, 8), Some(SnapshotFailure::TooMany));
+    cluster.finish();
+}
+
+/// `V5-twins-refuse-a-fifth`. The sixth needs no free place.
+#[test]
+fn a_fifth_sending_of_an_opening_takes_a_second_place() {
+    let mut cluster = cluster(ONE);
+    let first = cluster.snapshot(7);
+    for machine in [8, 9, 7, 8] {
+        let twin = cluster.begin_twin(machine, first);
+        cluster.await_snapshot(twin).unwrap();
+    }
+    assert_eq!(fill_places(&mut cluster), 62);
+    let sixth = cluster.begin_twin(9, first);
+    cluster.await_snapshot(sixth).unwrap();
+    cluster.finish();
+}
+
+/// Returns how many snapshots that took.
+fn fill_places(cluster: &mut Script) -> usize {
     let open = |_: &u32| {
         let snapshot = cluster.begin_snapshot(7, HOUR);
         cluster.await_snapshot(snapshot).is_ok()
     };
-    assert_eq!((0..70).take_while(open).count(), 63);
-    cluster.finish();
+    (0..70).take_while(open).count()
 }
 
 /// `V6-twins-stay`, `V6-late-twin`, `V6-abandons-the-family`.

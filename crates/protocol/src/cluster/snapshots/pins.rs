@@ -4,7 +4,7 @@
 //! are watched, until the replica has every one below that time. The pinned rows and those writes are then the cut (V2). Keys
 //! whose rows are cleared or replaced are given up (V3).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rangemap::{RangeMap, RangeSet};
@@ -17,8 +17,9 @@ use crate::format::disk::{Headroom, StoreEdit, StoreWork};
 use crate::format::snapshot::{AboutSnapshot, Correction, LIFETIME_MAX, PinId, Selection, SnapshotId};
 use crate::replica::{Replica, Replicas};
 
-/// For families. Half of them are what one caller can have.
+/// Half of them are what one caller can have.
 const PLACES_MAX: usize = 128;
+/// So many sendings of one opening share a place.
 const TWINS_MAX: usize = 4;
 /// So many closed families are remembered, to refuse a sending of theirs that comes late.
 const CLOSED_MAX: usize = 4096;
@@ -120,11 +121,12 @@ impl Pins {
 
     /// A caller gets another only while it has fewer than are free. So it takes at most half of what the others leave.
     fn has_room_for(&self, id: SnapshotId) -> bool {
-        let families = BTreeSet::from_iter(self.all.keys().map(|other| other.family()));
-        if families.contains(&id.family()) {
-            return self.ids().filter(|&other| id.family().covers(other)).count() < TWINS_MAX;
-        }
-        families.iter().filter(|other| other.caller() == id.caller()).count() < PLACES_MAX - families.len()
+        let ids = Vec::from_iter(self.ids());
+        let families = ids.chunk_by(|one, other| one.family() == other.family());
+        let places = Vec::from_iter(families.flat_map(|family| family.chunks(TWINS_MAX)));
+        let own = places.iter().filter(|place| place[0].caller() == id.caller()).count();
+        own < PLACES_MAX - places.len()
+            || places.iter().any(|place| place[0].family() == id.family() && place.len() < TWINS_MAX)
     }
 
     pub fn on_cut(&mut self, context: &mut Context, from: NodeId, id: SnapshotId, time: Timestamp, age: Age) {

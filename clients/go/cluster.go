@@ -41,6 +41,8 @@ type cluster struct {
 	busy signal
 	// There may be a newer map, and this link, unless it is nil, has it.
 	hints chan *link
+	// Each errand holds it for reading.
+	errands sync.RWMutex
 
 	mu    sync.Mutex
 	links map[linkName]*link
@@ -59,8 +61,21 @@ func newCluster(seeds []string, options Options, certs *certificates, first *pb.
 	return c
 }
 
+// runErrand does brief work in the background, for which close waits.
+func (c *cluster) runErrand(work func()) {
+	c.errands.RLock()
+	go func() {
+		defer c.errands.RUnlock()
+		work()
+	}()
+}
+
 // close ends every connection, and those end their sendings.
-func (c *cluster) close() { c.cancel() }
+func (c *cluster) close() {
+	c.errands.Lock()
+	defer c.errands.Unlock()
+	c.cancel()
+}
 
 func (c *cluster) deadline(ctx context.Context, now time.Time) time.Time {
 	if deadline, isSet := ctx.Deadline(); isSet {

@@ -52,7 +52,7 @@ func (c *Client) Snapshot(ctx context.Context, options SnapshotOptions) (*Snapsh
 	opened, err := askAbout(ctx, s, pb.SnapshotsClient.Open, question)
 	if err != nil {
 		// A node may have opened it all the same.
-		go s.close(&pb.CloseSnapshotRequest{Opening: question})
+		s.cluster.runErrand(func() { _ = s.close(&pb.CloseSnapshotRequest{Opening: question}) })
 		return nil, err
 	}
 	s.At, s.name = time.Unix(0, int64(opened.AtUnixNs)), opened.Snapshot

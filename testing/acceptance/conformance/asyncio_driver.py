@@ -35,6 +35,9 @@ async def use_snapshot(client: AsyncClient, verb: str, name: str, keys: str, sec
         block = contextlib.AsyncExitStack()
         SNAPSHOTS[name] = await block.enter_async_context(opening), block
         return f"at {SNAPSHOTS[name][0].at}"
+    if verb == "snapshot-quit":
+        client.close()
+        return "closed"
     snapshot, block = SNAPSHOTS[name]
     if verb == "snapshot-get":
         return value_of(await snapshot.get(keys))

@@ -33,6 +33,7 @@ These commands are about the snapshot with the name NAME. They fail as above.
     NUMBER snapshot-sum NAME PREFIX SUFFIX LIMIT    `-` is no suffix, and a negative limit goes in reverse
                                                     => sum COUNT SUM FIRST_KEY LAST_KEY, with no keys if there are none
     NUMBER snapshot-close NAME HOW - -              if HOW is `cancelled`, so is the thread or task, where it can be => closed
+    NUMBER snapshot-quit - - - -                    closes the client, which Rust's has no call for => closed
 
 With the further arguments CERTS CURSOR SINCE PART PARTS PREFIX..., a driver follows the feed instead. It prints a line for each
 transaction, one after each batch, and one when the feed ends. Keys, values and versions are hexadecimal, and a hidden id is `-`.

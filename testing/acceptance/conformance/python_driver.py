@@ -64,6 +64,9 @@ def use_snapshot(client: Client, verb: str, name: str, keys: str, second: str, l
         return f"at {SNAPSHOTS[name].at}"
     if verb == "snapshot-get":
         return value_of(SNAPSHOTS[name].get(keys))
+    if verb == "snapshot-quit":
+        client.close()
+        return "closed"
     if verb == "snapshot-close":
         SNAPSHOTS[name].close()
         return "closed"

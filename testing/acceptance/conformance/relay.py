@@ -34,6 +34,7 @@ class Relay:
         self.before_routing: Callable[[str, admin_pb2.RoutingRequest], object] = lambda *_: None
         self.after_routing: Callable[[admin_pb2.RoutingResponse], object] = lambda _: None
         self.after_opening: Callable[[], object] = lambda: None
+        self.before_closing: Callable[[], object] = lambda: None
         self.cut_off: dict[str, grpc.StatusCode] = {}
         """These nodes keep their connections, and fail every transaction."""
         node = grpc.insecure_channel(cluster.nodes["n1"]["addr"], CHANNEL_OPTIONS)
@@ -64,9 +65,13 @@ class Relay:
             "GetOutcome": unary(self._outcome),
             "TransactStream": grpc.stream_stream_rpc_method_handler(partial(self._stream, node)),
         }
-        snapshots: Handlers = {it: unary(partial(self.call, f"Snapshots/{it}")) for it in ("Read", "Close")}
+        snapshots: Handlers = {
+            "Open": unary(self._open),
+            "Read": unary(partial(self.call, "Snapshots/Read")),
+            "Close": unary(self._close),
+        }
         services = {
-            "tessera.v1.Snapshots": snapshots | {"Open": unary(self._open)},
+            "tessera.v1.Snapshots": snapshots,
             "tessera.v1.Store": store,
             "tessera.v1.Admin": {"Routing": unary(partial(self._routing, node))},
         }
@@ -89,6 +94,10 @@ class Relay:
         opened = self.call("Snapshots/Open", body)
         self.after_opening()
         return opened
+
+    def _close(self, body: bytes) -> bytes:
+        self.before_closing()
+        return self.call("Snapshots/Close", body)
 
     def _outcome(self, body: bytes) -> bytes:
         self.before_outcome()

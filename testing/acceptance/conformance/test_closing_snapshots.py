@@ -1,11 +1,15 @@
 """A snapshot that a client has closed, or never got, takes no place on any node, and only its own caller can close it."""
 
+import asyncio
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from functools import cache
 from itertools import count
+from threading import Event
 
 import grpc
 import pytest
@@ -14,7 +18,7 @@ from test_quotas import overdraw
 
 from cluster import PATIENCE, RELEASE, Cluster, eventually, started
 from drivers import NAMES, Driver, clients
-from tessera import Client, Rejected, Transaction
+from tessera import AsyncClient, Client, Rejected, Transaction
 from tessera._snapshot import ask
 from tessera._waiting import finish
 from tessera._wire import tessera_pb2 as pb
@@ -54,6 +58,22 @@ def free_places(relay: Relay) -> int:
     return len(names)
 
 
+def reject() -> None:
+    raise Failure(grpc.StatusCode.OUT_OF_RANGE)
+
+
+def lose_first_closings(relay: Relay) -> None:
+    """They fail only after a while, so a closing gets through only if its client goes on for that long."""
+    until = cache(lambda: time.monotonic() + 0.2)
+
+    def lose() -> None:
+        if (left := until() - time.monotonic()) > 0:
+            time.sleep(left)
+            raise Failure(grpc.StatusCode.UNAVAILABLE)
+
+    relay.before_closing = lose
+
+
 def expect_none_open(relay: Relay) -> None:
     eventually(lambda: free_places(relay) == PLACES)
 
@@ -78,12 +98,47 @@ def test_openings_whose_answers_were_lost_are_closed_with_the_one_that_was_answe
 
 @each_client
 def test_an_opening_that_the_client_gives_up_is_closed(relay: Relay, stack: ExitStack, name: str) -> None:
-    def reject() -> None:
-        raise Failure(grpc.StatusCode.OUT_OF_RANGE)
-
     relay.after_opening = reject
     driver = start(stack, name, relay.addresses)
     assert driver.ask("snapshot-open", "books", "acct/", HOUR_MS, "-")[0] == "rejected"
+    expect_none_open(relay)
+
+
+@pytest.mark.parametrize("name", ["asyncio", "go", "java", "python"])
+def test_an_opening_that_is_given_up_is_closed_before_its_client_is(
+    relay: Relay, stack: ExitStack, name: str
+) -> None:
+    relay.after_opening = reject
+    lose_first_closings(relay)
+    driver = start(stack, name, relay.addresses)
+    assert driver.ask("snapshot-open", "books", "acct/", HOUR_MS, "-")[0] == "rejected"
+    assert driver.ask("snapshot-quit", "-", "-", "-", "-") == ["closed"]
+    expect_none_open(relay)
+
+
+@pytest.mark.parametrize("name", ["asyncio", "java"])
+def test_a_closing_outlasts_the_cancelling_of_its_caller_and_the_end_of_its_client(
+    relay: Relay, stack: ExitStack, name: str
+) -> None:
+    lose_first_closings(relay)
+    driver = start(stack, name, relay.addresses)
+    assert driver.ask("snapshot-open", "books", "acct/", HOUR_MS, "-")[0] == "at"
+    assert driver.ask("snapshot-close", "books", "cancelled", "-", "-") == ["closed"]
+    assert driver.ask("snapshot-quit", "-", "-", "-", "-") == ["closed"]
+    expect_none_open(relay)
+
+
+def test_a_closing_needs_none_of_the_event_loops_threads(cluster: Cluster, relay: Relay) -> None:
+    async def report() -> None:
+        loop, is_over = asyncio.get_running_loop(), Event()
+        async with await AsyncClient.connect(cluster.addresses, timeout=PATIENCE) as client:
+            async with client.snapshot("acct/"):
+                loop.set_default_executor(ThreadPoolExecutor(1))
+                busy = loop.run_in_executor(None, is_over.wait, PATIENCE)
+            is_over.set()
+            assert await busy
+
+    asyncio.run(report())
     expect_none_open(relay)
 
 
@@ -115,6 +170,25 @@ def test_the_command_closes_its_snapshot_when_it_is_told_to_stop(
         # The rest does not fit into the pipe, and is never read.
         assert scan.stdout and scan.stdout.read(1)
         scan.send_signal(ending)
+        assert scan.wait(PATIENCE) == 1
+    expect_none_open(relay)
+
+
+def test_the_command_closes_a_snapshot_whose_opening_it_was_waiting_for(
+    cluster: Cluster, relay: Relay
+) -> None:
+    def answer_after_the_signal() -> None:
+        is_opened.set()
+        is_stopped.wait(PATIENCE)
+        time.sleep(0.2)
+
+    is_opened, is_stopped, relay.after_opening = Event(), Event(), answer_after_the_signal
+    lose_first_closings(relay)
+    line = [str(RELEASE / "tessera"), "scan", "--snapshot", "--prefix", "acct/"]
+    with subprocess.Popen(line, env=cluster.env | {"TESSERA_ADDR": relay.addresses}) as scan:
+        assert is_opened.wait(PATIENCE)
+        scan.terminate()
+        is_stopped.set()
         assert scan.wait(PATIENCE) == 1
     expect_none_open(relay)
 

@@ -26,6 +26,9 @@ func useSnapshot(client *tessera.Client, verb, name, keys, second, third string)
 		snapshots.Store(name, snapshot)
 		return fmt.Sprint("at ", snapshot.At.UnixNano()), nil
 	}
+	if verb == "snapshot-quit" {
+		return "closed", client.Close()
+	}
 	known, _ := snapshots.Load(name)
 	switch snapshot := known.(*tessera.Snapshot); verb {
 	case "snapshot-get":

@@ -6,7 +6,7 @@ import contextlib
 import os
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 from queue import Empty, SimpleQueue
@@ -55,6 +55,8 @@ class Cluster:
         self._lock = Lock()
         self._links: dict[str, Link] = {}
         self._refreshing = Lock()
+        self._errands: dict[SimpleQueue[None], float] = {}
+        """Each queue is filled when its call has ended, which is by its deadline."""
         self._closed = False
         self._process = os.getpid()
 
@@ -147,9 +149,31 @@ class Cluster:
             # There may be no thread to be had, which must not hide the verdict that the caller waits for.
             _threads.start(refresh, lambda _: None)
 
+    def run_errand(self, request: Request, home: bytes, deadline: float, ended: Callable[[], None]) -> None:
+        """Makes a call on a thread of its own, and ignores its answer. `close` waits for it."""
+        done: SimpleQueue[None] = SimpleQueue()
+
+        def end() -> None:
+            self._errands.pop(done, None)
+            done.put(None)
+            ended()
+
+        def run() -> None:
+            try:
+                with contextlib.suppress(Error):
+                    self.call(request, home, None, False).run(deadline)
+            finally:
+                end()
+
+        self._errands[done] = deadline
+        _threads.start(run, lambda _: end())
+
     def close(self) -> None:
         if os.getpid() != self._process:
             return
+        for done, deadline in self._errands.copy().items():
+            with contextlib.suppress(Empty):
+                done.put(done.get(timeout=max(0, deadline - time.monotonic())))
         with self._lock:
             self._closed, links, self._links = True, self._links, {}
         for link in links.values():

@@ -2,23 +2,21 @@
 
 from __future__ import annotations
 
-import asyncio
-import contextlib
 import math
 import os
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from itertools import chain
+from queue import SimpleQueue
 from typing import Self
 
 from google.protobuf.message import Message
 
-from . import _threads
 from ._connection import Request
-from ._errors import Error, Rejected
+from ._errors import Rejected
 from ._receipt import Entry, read_entry
 from ._session import Session
 from ._transaction import Data, Scan, encode
-from ._waiting import finish
+from ._waiting import Suspending, finish
 from ._wire import tessera_pb2 as pb
 
 SERVICE = "/tessera.v1.Snapshots/"
@@ -49,11 +47,12 @@ class AsyncSnapshot:
                 yield entry
 
     async def close(self) -> None:
-        # A thread tells the nodes, so cancelling this task does not keep it from that.
-        await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, self._close))
+        ended: Suspending[None] = Suspending()
+        self._start_closing(lambda: ended.put(None))
+        await ended.get(CLOSE_TIMEOUT)
 
-    def _close(self) -> None:
-        close(self._session, pb.CloseSnapshotRequest(snapshot=self._name), self._home)
+    def _start_closing(self, ended: Callable[[], None]) -> None:
+        start_closing(self._session, pb.CloseSnapshotRequest(snapshot=self._name), self._home, ended)
 
     async def _page(self, scan: pb.Scan, suffix: bytes) -> tuple[list[Entry], pb.Scan | None]:
         """Its entries, and what is left to read."""
@@ -86,7 +85,9 @@ class Snapshot:
 
     def close(self) -> None:
         """Lets the nodes free it. If none can be told, it ends with its lifetime."""
-        self._reads._close()
+        ended: SimpleQueue[None] = SimpleQueue()
+        self._reads._start_closing(lambda: ended.put(None))
+        ended.get()
 
     def __enter__(self) -> Self:
         return self
@@ -115,8 +116,7 @@ async def open_snapshot(session: Session, prefixes: Iterable[Data], lifetime: fl
         return AsyncSnapshot(session, home, opened)
     except BaseException:
         # A node may have opened it all the same.
-        given_up = pb.CloseSnapshotRequest(opening=request)
-        _threads.start(lambda: close(session, given_up, home, is_own=True), lambda _: None)
+        start_closing(session, pb.CloseSnapshotRequest(opening=request), home, lambda: None)
         raise
 
 
@@ -129,9 +129,10 @@ async def ask(session: Session, method: str, message: Message, home: bytes) -> b
     return await session._run(session._cluster.call(request, home, None, False), session._deadline(None))
 
 
-def close(session: Session, message: pb.CloseSnapshotRequest, home: bytes, is_own: bool = False) -> None:
-    """It blocks."""
-    request = Request(SERVICE + "Close", message.SerializeToString(), is_own=is_own)
-    with contextlib.suppress(Error):
-        call = session._cluster.call(request, home, None, False)
-        call.run(session._deadline(min(CLOSE_TIMEOUT, session._timeout)))
+def start_closing(
+    session: Session, message: pb.CloseSnapshotRequest, home: bytes, ended: Callable[[], None]
+) -> None:
+    """It goes on if the caller is cancelled or interrupted."""
+    request = Request(SERVICE + "Close", message.SerializeToString(), is_own=message.HasField("opening"))
+    deadline = session._deadline(min(CLOSE_TIMEOUT, session._timeout))
+    session._cluster.run_errand(request, home, deadline, ended)

@@ -18,6 +18,8 @@ use crate::signals;
 
 /// Its output may go to a slow reader.
 const LIFETIME: Duration = Duration::from_hours(1);
+/// After a signal, the answer to an opening may be on its way. A node gives up only those that it has not answered.
+const LAST_ANSWER: Duration = Duration::from_secs(2);
 
 /// The scan comes with the prefix that it was made from, and a suffix.
 pub async fn scan(
@@ -34,9 +36,15 @@ pub async fn scan(
         stop_requested.await;
         anyhow!("interrupted, so the list is incomplete")
     });
+    let mut opening = pin!(client.snapshot_with(options));
     let snapshot = tokio::select! {
-        opened = client.snapshot_with(options) => opened.map_err(|error| failure_of(client, error))?,
-        error = &mut interrupted => return Err(error),
+        opened = &mut opening => opened.map_err(|error| failure_of(client, error))?,
+        error = &mut interrupted => {
+            if let Ok(Ok(snapshot)) = tokio::time::timeout(LAST_ANSWER, opening).await {
+                snapshot.close().await;
+            }
+            return Err(error);
+        }
     };
     let printed = tokio::select! {
         printed = print(client, &snapshot, (scan, suffix), limit, common.json) => printed,

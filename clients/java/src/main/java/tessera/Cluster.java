@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import tessera.Routing.LinkName;
@@ -48,6 +49,7 @@ final class Cluster {
   private final List<String> seeds;
   private final long timeout;
   private final Set<Call<?>> calls = new HashSet<>();
+  private final Set<CompletableFuture<?>> errands = ConcurrentHashMap.newKeySet();
 
   /** One that the map no longer names is closed once it owes nothing. */
   private final Map<LinkName, Link> links = new HashMap<>();
@@ -111,8 +113,18 @@ final class Cluster {
     }
   }
 
+  /** For any thread. Has {@link #close} wait for a brief call. The result never fails. */
+  CompletableFuture<?> keepOpenFor(Call<?> call) {
+    CompletableFuture<?> errand = call.result.exceptionally(failure -> null);
+    errands.add(errand);
+    return errand.thenRun(() -> errands.remove(errand));
+  }
+
   /** For any thread. */
   void close() {
+    if (!loop.inEventLoop()) {
+      List.copyOf(errands).forEach(CompletableFuture::join);
+    }
     tryExecute(
         () -> {
           isClosed = true;

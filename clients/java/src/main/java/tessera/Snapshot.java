@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tessera.v1.CloseSnapshotRequest;
 import tessera.v1.OpenSnapshotRequest;
@@ -104,14 +105,14 @@ public final class Snapshot implements AutoCloseable {
   public void close() {
     var closing = startClosing(CloseSnapshotRequest.newBuilder().setSnapshot(opened.getSnapshot()));
     if (!cluster.loop.inEventLoop()) {
-      // What has been read is right, and must not be lost to a failure of this.
-      closing.result.exceptionally(failure -> null).join();
+      closing.join();
     }
   }
 
-  private Call<?> startClosing(CloseSnapshotRequest.Builder question) {
+  /** What has been read is right, so the result never fails. */
+  private CompletableFuture<?> startClosing(CloseSnapshotRequest.Builder question) {
     long patience = Math.min(CLOSE_TIMEOUT, timeout);
-    return start(SnapshotsGrpc.getCloseMethod(), question.build(), patience);
+    return cluster.keepOpenFor(start(SnapshotsGrpc.getCloseMethod(), question.build(), patience));
   }
 
   private <Q, A> Call<A> start(MethodDescriptor<Q, A> method, Q question, long patience) {

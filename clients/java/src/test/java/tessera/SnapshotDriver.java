@@ -26,6 +26,10 @@ final class SnapshotDriver {
       }
       case "snapshot-get" ->
           OPEN.get(name).get(keys).map(it -> "value " + it.asText()).orElse("absent");
+      case "snapshot-quit" -> {
+        client.close();
+        yield "closed";
+      }
       case "snapshot-close" -> {
         if (keys.equals("cancelled")) {
           Thread.currentThread().interrupt();

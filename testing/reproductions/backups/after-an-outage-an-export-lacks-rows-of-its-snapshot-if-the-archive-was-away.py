@@ -8,6 +8,7 @@ folder is away for 30 s. Once the archive has every write, the export of each sn
 With CONTROL=1 the archive stays.
 """
 
+import contextlib
 import time
 
 from faulty_cluster import FaultyCluster
@@ -18,28 +19,21 @@ from watched_cluster import write
 
 def story() -> tuple[bool, str]:
     cluster = FaultyCluster(3, "abc").init("--ranges", 2, "--retention", "60s")
-    archive, away = cluster.folder / "archive", cluster.folder / "away"
     cluster.must("backup", "start", "--to", cluster.archive)
     first = int(time.time() * 1000)
     rows = [{"key": b"acct/%03d" % n, "value": b"x", "expires_unix_ms": first + 500 * n} for n in range(250)]
     cluster.commit("n1", write("a", [{"timed_put": it} for it in rows]))
-    cluster.kill(*cluster.ports)
-    time.sleep(25)
-    cluster.start(*cluster.ports, wait=False)
-    cluster.await_ready(*cluster.ports)
-    if not CONTROL:
-        archive.rename(away)
-        archive.touch()
+    cluster.outage(25)
     seen = {}
-    for _ in range(6):
-        time.sleep(5)
-        opened = cluster.call("n1", "Snapshots/Open", pb.OpenSnapshotRequest(), pb.OpenSnapshotResponse, 5)
-        read = pb.ReadSnapshotRequest(snapshot=opened.snapshot, scan={"limit": 5000})
-        page = cluster.call("n1", "Snapshots/Read", read, pb.ReadSnapshotResponse, 5)
-        seen[opened.at_unix_ns] = {it.key.decode() for it in page.entries}
-    if not CONTROL:
-        archive.unlink()
-        away.rename(archive)
+    with contextlib.nullcontext() if CONTROL else cluster.archive_away():
+        for _ in range(6):
+            time.sleep(5)
+            opened = cluster.call(
+                "n1", "Snapshots/Open", pb.OpenSnapshotRequest(), pb.OpenSnapshotResponse, 5
+            )
+            read = pb.ReadSnapshotRequest(snapshot=opened.snapshot, scan={"limit": 5000})
+            page = cluster.call("n1", "Snapshots/Read", read, pb.ReadSnapshotResponse, 5)
+            seen[opened.at_unix_ns] = {it.key.decode() for it in page.entries}
     cluster.must("backup", "now")
     cluster.must("backup", "verify", "--from", cluster.archive)
     worst = max(

@@ -36,10 +36,7 @@ def story() -> tuple[bool, str]:
     ]
     cluster.commit("n1", write("a", [{"timed_put": it} for it in vouchers]))
     if not CONTROL:
-        cluster.kill(*cluster.ports)
-        time.sleep(20)
-        cluster.start(*cluster.ports, wait=False)
-        cluster.await_ready(*cluster.ports)
+        cluster.outage(20)
     cluster.delay(0.04)
     current, refunds, purchases, end = 0, {}, [], time.monotonic() + SECONDS
 

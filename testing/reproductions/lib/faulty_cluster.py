@@ -6,7 +6,7 @@ import json
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -89,6 +89,22 @@ class FaultyCluster(WatchedCluster):
     def delay(self, seconds: float) -> None:
         for relay in self.relays.values():
             relay.delay = seconds
+
+    @contextlib.contextmanager
+    def archive_away(self) -> Iterator[None]:
+        archive, away = self.folder / "archive", self.folder / "away"
+        archive.rename(away)
+        archive.touch()
+        yield
+        archive.unlink()
+        away.rename(archive)
+
+    def outage(self, seconds: int) -> None:
+        """All nodes are off for so long, after which the horizon lags."""
+        self.kill(*self.ports)
+        time.sleep(seconds)
+        self.start(*self.ports, wait=False)
+        self.await_ready(*self.ports)
 
     def freeze(self, *nodes: str) -> None:
         self.signal(signal.SIGSTOP, *nodes)

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import re
+import struct
 import subprocess
 import threading
 import time
@@ -199,6 +200,20 @@ class WatchedCluster(Cluster):
                 settle(*pending.popleft())
         for each in pending:
             settle(*each)
+
+
+class DialledCluster(WatchedCluster):
+    """Its nodes' wall clocks can be shifted, and their syncs slowed. See machine.c."""
+
+    def wrapper(self, node: str) -> list[str]:
+        dials = self.folder / f"{node}.machine"
+        dials.write_bytes(bytes(24))
+        return self.preload("machine.c", MACHINE=dials)
+
+    def dial(self, nodes: Iterable[str], ahead_seconds: int = 0, sync_micros: int = 0) -> None:
+        for node in nodes:
+            with open(self.folder / f"{node}.machine", "r+b") as dials:
+                dials.write(struct.pack("qqq", ahead_seconds * 10**9, 0, sync_micros))
 
 
 class Second(NamedTuple):

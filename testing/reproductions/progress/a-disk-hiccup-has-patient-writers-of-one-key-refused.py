@@ -12,26 +12,13 @@ With CONTROL=1 no sync stalls.
 """
 
 import collections
-import struct
 import time
 
 from small_cluster import CONTROL, need, play
 from tessera._wire import tessera_pb2 as pb
-from watched_cluster import WatchedCluster, write
+from watched_cluster import DialledCluster, write
 
 KEY = "acct/1"
-
-
-class Stalling(WatchedCluster):
-    def wrapper(self, node: str) -> list[str]:
-        dials = self.folder / f"{node}.machine"
-        dials.write_bytes(bytes(24))
-        return self.preload("machine.c", MACHINE=dials)
-
-    def slow_syncs(self, nodes: list[str], micros: int) -> None:
-        for node in nodes:
-            with open(self.folder / f"{node}.machine", "r+b") as dials:
-                dials.write(struct.pack("qqq", 0, 0, micros))
 
 
 def add() -> pb.TransactRequest:
@@ -39,7 +26,7 @@ def add() -> pb.TransactRequest:
 
 
 def story() -> tuple[bool, str]:
-    cluster = Stalling(6, zones="abcdef").init("--ranges", 2)
+    cluster = DialledCluster(6, zones="abcdef").init("--ranges", 2)
     nodes, calls = list(cluster.ports), []
     for node in nodes:
         cluster.commit(node, add())
@@ -48,7 +35,7 @@ def story() -> tuple[bool, str]:
     for number in range(500):
         # Only a sync that begins between these two adds is slow.
         if number in (100, 150):
-            cluster.slow_syncs(stalled, 500_000 if number == 100 else 0)
+            cluster.dial(stalled, sync_micros=500_000 if number == 100 else 0)
         calls.append(cluster.begin(nodes[number % 6], "Store/Transact", add(), pb.TransactResponse, 60))
         time.sleep(0.002)
     codes = collections.Counter(call.code().name for call in calls)

@@ -24,7 +24,8 @@ def story() -> tuple[bool, str]:
     cluster.found({"": "n1 n2 n3", "m": "n4 n5 n6", "z": "n7 n8 n9"}, system="n1 n2 n4 n5 n6")
     cluster.open_accounts("n4", {PAYER: HAS}, {PAYEE: 0, FAR: 0})
     cluster.falsify("n1", PAYER, "9000000")
-    cluster.leave_in_doubt(payment(PAYER, FAR, 1)[0], "n7", "n8", "n9")
+    small = payment(PAYER, FAR, 1)[0]
+    cluster.leave_in_doubt(small, "n7", "n8", "n9")
     overdraft = payment(PAYER, PAYEE, AMOUNT)[0]
     call = cluster.send("n4", overdraft)
     time.sleep(0.3)
@@ -46,15 +47,15 @@ def story() -> tuple[bool, str]:
         cluster.start("n3", wait=False)
     cluster.wake("n1", "n3", "n7", "n8", "n9")
     is_paid = (call.done() and told(call) == "COMMITTED") or cluster.settle("n4", overdraft) == "COMMITTED"
-    small = told(cluster.doubtful)
+    told(cluster.doubtful)
+    # It may have been refused, or have ended as unknown. A client then sends it again under its id.
+    cluster.settle("n4", small)
     time.sleep(2 * FORGETTING)
-    balances = cluster.balances("n4", PAYER, PAYEE)
-    is_declined = not is_paid and credited != AMOUNT
-    need(not (is_declined and small != "COMMITTED" and balances == [HAS, 0]), f"the small debit is {small}")
-    is_right = is_declined and balances == [HAS - 1, 0]
+    balances = cluster.balances("n4", PAYER, PAYEE, FAR)
+    is_right = not is_paid and credited != AMOUNT and balances == [HAS - 1, 0, 1]
     return (
         is_right,
-        f"an overdraft is {'' if is_paid else 'not '}confirmed, and its payee read {credited}. Both end with {balances}",
+        f"an overdraft is {'' if is_paid else 'not '}confirmed, and its payee read {credited}. Payer, payee and shop end with {balances}",
     )
 
 

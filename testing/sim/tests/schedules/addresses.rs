@@ -159,9 +159,7 @@ fn an_old_disk_at_a_new_address_meets_a_witness_that_is_up_without_strict_restar
 /// `R14-moved-witness`. Only 1 has seen the last write of 2. It is back in time, but 2 listens at its new address only a second later.
 #[test]
 fn an_old_disk_meets_a_witness_at_a_new_address_without_strict_restarts_too() {
-    for (versions, lateness) in
-        OLDEST_AND_NEWEST.into_iter().flat_map(|it| [5, 300, 900].map(|late| (it, late)))
-    {
+    for (versions, lateness) in SERVED.into_iter().flat_map(|it| [5, 300, 900].map(|late| (it, late))) {
         let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]).opted_out() });
         cluster.commit(1, &["k0"]);
         cluster.run_for(ms(10));
@@ -269,7 +267,7 @@ fn a_disk_that_was_given_up_looks_for_a_peer_that_has_moved_although_it_hears_th
 /// `R18-lost-answerer`. 3 is dead, so only 1 itself can tell the disk that was given up where it has moved.
 #[test]
 fn a_node_at_a_new_address_makes_a_majority_with_a_disk_that_was_given_up() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = Script::with(Plan { versions, ..Plan::unattended(3, &[&[1, 2, 3]]) });
         cluster.commit(1, &["k0"]);
         cluster.run_for(ms(2000));
@@ -343,7 +341,7 @@ fn a_node_that_has_moved_as_have_all_its_seeds_serves_once_its_join_is_corrected
 /// Nobody writes to it, and its own map shows nothing amiss.
 #[test]
 fn a_node_that_was_disowned_while_all_its_peers_moved_asks_its_seeds() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]) });
         cluster.kill(2);
         cluster.propose(OPERATOR, Change::Finalize { version: 10, last_node: NodeId(OPERATOR) });

@@ -35,7 +35,7 @@ fn an_effect_is_replayed_though_its_vote_was_trimmed() {
 /// the record it would apply the write a second time.
 #[test]
 fn an_archived_record_outlasts_a_checkpoint() {
-    for versions in [Versions::Newest, Versions::Nine] {
+    for versions in SERVED {
         let mut plan = plan(&[&[1, 2, 3], &[1, 5, 6]]);
         plan.versions = versions;
         plan.limits.checkpoint_bytes = 256 << 10;

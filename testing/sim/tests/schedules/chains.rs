@@ -68,7 +68,7 @@ fn exact_adds_stay_in_bundles_once_those_have_shortened_their_queue() {
 /// has no fence yet.
 #[test]
 fn a_resend_whose_id_expires_while_it_waits_for_its_bundle_does_not_run_again() {
-    for versions in [Versions::Newest, Versions::Nine] {
+    for versions in SERVED {
         let mut plan = plan(&[&[1, 2, 3], &[4, 5, 6], &[4, 5, 6]]);
         plan.versions = versions;
         plan.faults.push((Fault::ShortRetention, 0));

@@ -158,7 +158,7 @@ fn a_replica_does_not_take_a_fellows_ruling_on_an_attempt_of_one_range() {
 
 #[test]
 fn lists_that_are_lost_are_sent_again() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = bank_with(Plan { versions, ..unattended_plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.plant(1, PAYER, Some("90"));
         let loss = cluster.discard_messages(|parcel, message| {
@@ -357,7 +357,7 @@ fn balance_of_a_straggler_beside_a_dispute(versions: Versions) -> String {
 /// The block leaves the payment out, so 3 evaluates it on its own row.
 #[test]
 fn a_straggler_evaluates_what_only_one_fellow_has_found() {
-    assert_eq!(OLDEST_AND_NEWEST.map(balance_of_a_straggler_beside_a_dispute), ["9"; 2]);
+    assert_eq!(SERVED.map(balance_of_a_straggler_beside_a_dispute), ["9"; 3]);
 }
 
 /// Even if the block had it. The wrong effect would leave 89.

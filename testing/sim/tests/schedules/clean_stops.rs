@@ -59,8 +59,10 @@ fn a_clean_reboot_beside_a_dead_replica_needs_no_word_however_often() {
 fn a_planned_reboot_needs_no_word_however_soon_the_node_is_ended_again() {
     let moments = (0..30).map(|step| Duration::from_micros(200) * step).chain([20, 300, 900].map(ms));
     for (index, moment) in moments.enumerate() {
-        for end in [Script::kill, Script::stop] {
-            let mut cluster = strict_at(OLDEST_AND_NEWEST[index % 2], &[1, 2, 3]);
+        for (versions, end) in
+            SERVED.into_iter().flat_map(|it| [Script::kill, Script::stop].map(|end| (it, end)))
+        {
+            let mut cluster = strict_at(versions, &[1, 2, 3]);
             cluster.crash(1);
             reboot(&mut cluster, 2);
             for _ in 0..=index % 3 {
@@ -88,8 +90,7 @@ fn a_planned_reboot_may_follow_another_that_still_waits_for_the_dead_replica() {
 
 #[test]
 fn a_planned_reboot_may_follow_at_once_on_one_to_a_new_address() {
-    for (versions, moment) in
-        OLDEST_AND_NEWEST.into_iter().flat_map(|it| [1, 500, 1010].map(|moment| (it, ms(moment))))
+    for (versions, moment) in SERVED.into_iter().flat_map(|it| [1, 500, 1010].map(|moment| (it, ms(moment))))
     {
         let mut cluster = strict_at(versions, &[1, 2, 3]);
         cluster.crash(1);
@@ -549,7 +550,7 @@ fn a_range_that_goes_by_tokens_does_not_halt_for_a_start_that_went_on_elsewhere(
 
 /// The snapshot passes over the starts that 1 has met.
 fn versions_and_starts() -> impl Iterator<Item = (Versions, usize)> {
-    OLDEST_AND_NEWEST.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)])
+    SERVED.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)])
 }
 
 /// The range may refuse writes while it recovers an attempt from before, but not for long.
@@ -615,7 +616,7 @@ fn a_start_that_lost_the_token_halts_nothing_when_its_witness_returns() {
 
 #[test]
 fn a_write_outlasts_the_disk_that_used_the_token_while_its_other_voter_is_down() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = beside_starts_that_never_voted(versions, 1);
         cluster.kill(3);
         cluster.lift_all();

@@ -409,7 +409,7 @@ fn a_belated_vote_revives_no_id_that_a_lost_horizon_ruled_out() {
 /// The closing generation is idle, so its fences stay where they were, and machine 5 knows no other.
 #[test]
 fn an_outcome_is_kept_while_a_closing_generation_may_still_vote_for_its_id() {
-    for versions in [Versions::Newest, Versions::Nine] {
+    for versions in SERVED {
         let mut plan = forgetful_plan(&[&[1, 2, 3]]);
         plan.versions = versions;
         plan.timing.grace = RETENTION * 4;

@@ -59,9 +59,7 @@ fn restart_beside_its_zone(
 /// `deadline-beside-a-stamp`. No probe is answered, and replicas of either version judge the guard.
 #[test]
 fn only_a_bound_on_the_timestamp_asks_no_clock() {
-    for (versions, keys) in
-        OLDEST_AND_NEWEST.into_iter().flat_map(|it| [(it, &["k0"][..]), (it, &["k0", "k1"])])
-    {
+    for (versions, keys) in SERVED.into_iter().flat_map(|it| [(it, &["k0"][..]), (it, &["k0", "k1"])]) {
         let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.commit(7, &["k0", "k1"]);
         let echoes = cluster

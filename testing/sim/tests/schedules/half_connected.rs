@@ -9,8 +9,6 @@ use super::*;
 
 /// Longer than a move waits for a silent learner.
 const COPY_TIME: Duration = ms(25_000);
-/// Only at the previous version does a range that grows pass through four replicas.
-const ONE_BY_ONE_AND_IN_PAIRS: [Versions; 2] = [Versions::Nine, Versions::Newest];
 
 fn with_data(plan: Plan) -> Script {
     let mut cluster = Script::traced(plan, Trace::default());
@@ -151,7 +149,7 @@ fn a_planner_that_cannot_write_leaves_even_the_optional_work_to_the_next() {
 /// To 1 there are too few nodes for five replicas, and to the others there are enough.
 #[test]
 fn planners_that_hear_different_nodes_do_not_resize_the_system_range_back_and_forth() {
-    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(plan_with_different_nodes_in_hearing);
+    SERVED.into_iter().for_each(plan_with_different_nodes_in_hearing);
 }
 
 fn plan_with_different_nodes_in_hearing(versions: Versions) {
@@ -221,7 +219,7 @@ fn transfers_commit_and_are_forgotten_although_a_bare_majority_has_a_broken_link
 
 #[test]
 fn the_system_range_grows_although_its_first_replica_hears_too_few_nodes() {
-    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(grow_beside_a_deaf_first_replica);
+    SERVED.into_iter().for_each(grow_beside_a_deaf_first_replica);
 }
 
 fn grow_beside_a_deaf_first_replica(versions: Versions) {
@@ -237,7 +235,7 @@ fn grow_beside_a_deaf_first_replica(versions: Versions) {
 /// The autopilot is paused, so the map never learns that the fifth node is dead.
 #[test]
 fn a_system_range_that_loses_its_fifth_node_while_it_grows_goes_back_to_three() {
-    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(lose_the_fifth_node_during_growth);
+    SERVED.into_iter().for_each(lose_the_fifth_node_during_growth);
 }
 
 fn lose_the_fifth_node_during_growth(versions: Versions) {
@@ -259,7 +257,7 @@ fn lose_the_fifth_node_during_growth(versions: Versions) {
 /// 5 has no room, and 1 does not hear it. So the map has it up and quiet in turn, and calls for five replicas and for three.
 #[test]
 fn a_fifth_node_that_cannot_take_the_system_range_has_it_resized_ever_more_rarely() {
-    ONE_BY_ONE_AND_IN_PAIRS.into_iter().for_each(offer_the_system_range_to_a_full_node);
+    SERVED.into_iter().for_each(offer_the_system_range_to_a_full_node);
 }
 
 fn offer_the_system_range_to_a_full_node(versions: Versions) {

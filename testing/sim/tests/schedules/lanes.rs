@@ -155,7 +155,7 @@ fn a_notice_stays_behind_a_message_that_its_lane_has_left_for_after_the_join() {
 /// `L-offsets`, `L-spill-in-lane`. The blocks are made from the ring, where each lane's facts lie behind the earlier lanes'.
 #[test]
 fn a_straggler_gets_the_effects_that_each_lane_has_journaled() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = Script::with(Plan { versions, ..three_lanes() });
         let away = cluster.isolate(&[3]);
         (0..5).for_each(|_| commit_abreast(&mut cluster, 4));

@@ -500,7 +500,7 @@ fn an_address_that_leads_to_two_machines_in_turn_loses_nothing_beside_an_old_dis
 /// Seed 86 of `scattered_damage.rs` came to this: two of five are back on their own folders, and a third is dead.
 #[test]
 fn two_lost_disks_that_return_after_a_power_cut_wait_for_each_other_beside_a_dead_replica() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut plan = Plan { versions, ..Plan::unattended(5, &[&[1, 2, 3, 4, 5]]) };
         plan.layout.last_mut().unwrap().1 = (1..=5).map(NodeId).collect();
         let mut cluster = Script::with(plan);

@@ -160,7 +160,7 @@ fn refusals_alone_do_not_make_an_attempt_invalid() {
 /// R12. Only 1 has applied X, and it dies.
 #[test]
 fn what_only_one_replica_has_applied_is_not_forgotten() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = Script::with(unverified(Plan { versions, ..plan(&[&[1, 2, 3]]) }));
         let ignorance = cluster.withhold(1, &[2, 3], pre_accept);
         cluster.discard_messages(|parcel, message| parcel.to.0 == 1 && asks_for_help(message));

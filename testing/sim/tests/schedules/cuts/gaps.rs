@@ -142,7 +142,7 @@ fn an_add_that_was_stuck_through_copies_is_shipped_with_the_sum_of_its_order() {
 /// The attempt ends just before the copy, so the straggler still waits for it when that comes.
 #[test]
 fn a_copy_that_has_the_stuck_attempt_ends_the_log_of_a_replica_that_still_awaits_it() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = backed_up(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.take_archive_away(OUTAGE);
         let parts = withhold_parts(&mut cluster);
@@ -218,7 +218,7 @@ fn copy_to_all_in_haste(cluster: &mut Script, mut while_away: impl FnMut(&mut Sc
 /// other two must meet.
 #[test]
 fn quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuck() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = opened(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.start_backup(OPERATOR, TICK);
         withhold_parts(&mut cluster);
@@ -236,7 +236,7 @@ fn quick_restarts_leave_no_gap_though_the_last_copy_has_an_attempt_that_was_stuc
 /// `C4-copy-ends-at-the-tick`.
 #[test]
 fn copies_within_one_long_tick_leave_no_gap() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = opened(Plan { backlog_bytes: 0, versions, ..plan(&[&[1, 2, 3], &[4, 5, 6]]) });
         cluster.start_backup(OPERATOR, TICK);
         cluster.start_backup(OPERATOR, TICK * 60);

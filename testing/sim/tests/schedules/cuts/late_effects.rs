@@ -151,7 +151,7 @@ fn nor_does_the_log_of_one_of_five_replicas_that_has_missed_a_split() {
 /// 3 reaches later floors in the new ones. The old one is retired without it, and the range changes again before it has its copy.
 #[test]
 fn nor_does_a_log_vouch_for_a_missed_generation_after_a_further_change() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster =
             without_backlogs(|plan| (plan.versions, plan.timing.straggler) = (versions, ms(3000)));
         cluster.run_for(FORGETTING);

@@ -9,7 +9,13 @@ use super::*;
 #[test]
 fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move() {
     let stories = (0..5).flat_map(|phase| [(phase, true), (phase, false)]);
-    let orders = [(Versions::Newest, true), (Versions::Newest, false), (Versions::Nine, false)];
+    let orders = [
+        (Versions::Newest, true),
+        (Versions::Newest, false),
+        (Versions::Previous, true),
+        (Versions::Previous, false),
+        (Versions::Nine, false),
+    ];
     for ((phase, is_exception), (versions, moves_first)) in
         stories.flat_map(|story| orders.map(|order| (story, order)))
     {
@@ -33,7 +39,7 @@ fn a_leaver_marks_what_it_has_logged_beside_an_attempt_that_ends_with_its_move()
             Some(request) => cluster.lift(request),
             None => cluster.begin_move(OPERATOR, 1, 1, 7),
         }
-        if versions == Versions::Newest && !moves_first {
+        if versions != Versions::Nine && !moves_first {
             cluster.run_for(FORGETTING * 4);
             assert!(!has_joint_generation(&cluster));
         } else {

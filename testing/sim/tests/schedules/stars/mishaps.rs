@@ -183,7 +183,7 @@ fn a_part_that_the_rulings_contradict_answers_no_rider() {
 /// `S-expired-rides`.
 #[test]
 fn an_expired_id_joins_no_star_of_a_generation_that_has_no_fence_yet() {
-    for versions in [Versions::Newest, Versions::Nine] {
+    for versions in SERVED {
         let mut plan = mergeable();
         plan.versions = versions;
         plan.faults.push((Fault::ShortRetention, 0));

@@ -245,9 +245,7 @@ fn with_a_new_account_in_doubt(versions: Versions, credits: usize) -> Script {
 
 #[test]
 fn a_credit_to_a_new_account_passes_those_in_doubt() {
-    for (versions, credits) in
-        OLDEST_AND_NEWEST.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)])
-    {
+    for (versions, credits) in SERVED.into_iter().flat_map(|versions| [(versions, 1), (versions, 2)]) {
         let mut cluster = with_a_new_account_in_doubt(versions, credits);
         cluster.run_for(ms(3000));
         let credit = add(&mut cluster, 2, &[("k0.new", 1)]);

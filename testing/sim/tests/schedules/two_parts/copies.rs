@@ -4,8 +4,8 @@ use tessera_map::SettingsChange;
 
 use super::*;
 
-/// The replicas were 1, 2 and 3. Returns how many were outvoted before the row was used, at either version.
-fn makes_no_money(change: impl Fn(&mut Script)) -> [u64; 2] {
+/// The replicas were 1, 2 and 3. Returns how many were outvoted before the row was used, at each version.
+fn makes_no_money(change: impl Fn(&mut Script)) -> [u64; 3] {
     let play = |versions, wrong| {
         let mut cluster = with_a_wrong_balance_at(versions, wrong);
         (1..=OPERATOR).for_each(|machine| cluster.expect_to_differ(machine));
@@ -29,13 +29,13 @@ fn makes_no_money(change: impl Fn(&mut Script)) -> [u64; 2] {
         assert_eq!(pay(&mut cluster, 11, PAYEE, 50), DECLINED, "a copy has seconded its source");
         outvoted
     };
-    OLDEST_AND_NEWEST.map(|versions| (1..=3).map(|wrong| play(versions, wrong)).sum())
+    SERVED.map(|versions| (1..=3).map(|wrong| play(versions, wrong)).sum())
 }
 
 #[test]
 fn a_move_or_a_split_makes_no_money_and_compares_nothing() {
-    assert_eq!(makes_no_money(|cluster| move_range(cluster, 1, 3, 7)), [0, 0]);
-    assert_eq!(makes_no_money(|cluster| cluster.propose(OPERATOR, Change::Split(Key::new("k0/a")))), [0, 0]);
+    assert_eq!(makes_no_money(|cluster| move_range(cluster, 1, 3, 7)), [0; 3]);
+    assert_eq!(makes_no_money(|cluster| cluster.propose(OPERATOR, Change::Split(Key::new("k0/a")))), [0; 3]);
 }
 
 #[test]

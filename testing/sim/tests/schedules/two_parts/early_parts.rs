@@ -44,7 +44,7 @@ fn a_payment_across_ranges_needs_no_round_trip_after_its_decision() {
 
 #[test]
 fn no_early_part_is_asked_for_before_the_upgrade_is_finalized() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = funded(Script::with(Plan { versions, ..unattended_plan(&RANGES) }));
         assert_eq!(pay(&mut cluster, STRANGER, PAYEE, 6), COMMITTED);
         assert_eq!(cluster.count(Event::EarlyPart) > 0, cluster.map().version().has_early_parts());

@@ -73,7 +73,7 @@ fn a_witness_that_is_left_alone_again_proves_its_rows_anew() {
 /// 2 has the right row, and rightly waits for a slow payment. Then it hears neither fellow.
 #[test]
 fn a_stranded_replica_lets_no_fellow_pay_an_overdraft() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let mut cluster = with_a_wrong_balance_at(versions, 1);
         (4..=6).for_each(|machine| cluster.expect_to_differ(machine));
         pay_slowly(&mut cluster, ms(20_000));

@@ -142,7 +142,7 @@ fn a_word_that_is_taken_back_lets_nobody_go_by_another_outvoted_replica() {
 /// The learner has told the payee's range what the wrong replica has, and is gone before it can take that back.
 #[test]
 fn the_word_of_a_replica_that_has_left_holds_up_no_other_range() {
-    for versions in OLDEST_AND_NEWEST {
+    for versions in SERVED {
         let (mut cluster, checks) = overdraw_beside_a_learner(versions, 1);
         cluster.run_for(ms(2500));
         cut_from_the_payee(&mut cluster, 7);

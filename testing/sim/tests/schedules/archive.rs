@@ -2,7 +2,6 @@
 
 use tessera_protocol::report::Event;
 use tessera_sim::Trace;
-use tessera_sim::Versions;
 
 use super::*;
 

@@ -2,7 +2,6 @@
 
 use tessera_model::{Failure, Key, Operation};
 use tessera_protocol::report::Event;
-use tessera_sim::Versions;
 use tessera_sim::{Fault, Trace};
 
 use super::*;

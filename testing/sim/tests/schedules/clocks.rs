@@ -2,8 +2,6 @@
 
 mod recounts;
 
-use tessera_sim::Versions;
-
 use tessera_model::{
     Answer, Failure, Key, Operation, Request, RequestId, Timestamp, Transaction, Uuid, Value, Verdict,
 };

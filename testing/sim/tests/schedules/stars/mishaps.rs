@@ -2,7 +2,6 @@
 
 use tessera_map::Change;
 use tessera_model::Failure;
-use tessera_sim::Versions;
 use tessera_sim::{Fault, LanePlan, Trace};
 
 use super::*;

@@ -193,6 +193,16 @@ def test_the_command_closes_a_snapshot_whose_opening_it_was_waiting_for(
     expect_none_open(relay)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="in docs/known-issues.md")
+def test_the_snapshot_of_a_killed_program_ends(three: Cluster, stack: ExitStack) -> None:
+    driver = start(stack, "python", three.addresses)
+    assert driver.ask("snapshot-open", "books", "acct/", HOUR_MS, "-")[0] == "at"
+    driver.close()
+    time.sleep(5)
+    if free_places(Relay(three, stack)) < PLACES:
+        pytest.fail("it still has its place")
+
+
 def test_a_name_lets_no_other_certificate_close_a_snapshot(secured: Cluster, stack: ExitStack) -> None:
     def connect(words: str) -> Client:
         return stack.enter_context(Client(secured.addresses, certs=secured.certify(words), timeout=PATIENCE))

@@ -42,7 +42,7 @@ None of these was built.
 
 - A closing takes a round trip between nodes, and 1.25 s if some range has no quorum. It is then answered, and the node goes on.
 - An open snapshot costs each holder two small reads every 2 s.
-- Like openings of one caller that overlap at different nodes wait 120 ms for each node before them.
+- Like openings of one caller that overlap at different nodes wait 120 ms for each node before them, [unless they are named](../bugs/bug-like-openings-waited-for-each-other.md).
 - Twins stay pinned until the closing, and [each four take a place](../bugs/bug-fifth-sending-of-an-opening-refused.md).
 - Once a quorum of a range lacks a snapshot, the rest drop it. With five replicas, or with `--verify-all-writes false`, the last two or one could have been read before.
 

@@ -16,8 +16,8 @@ pub const LIFETIME_MAX: Duration = Duration::from_hours(1);
 
 #[derive(Clone, Debug)]
 pub enum SnapshotRequest {
-    /// Of the clients' keys in these spans, for so long.
-    Open(Vec<Span>, Duration),
+    /// Of the clients' keys in these spans, for so long. A caller that has named its opening can close the whole family.
+    Open { spans: Vec<Span>, lifetime: Duration, is_named: bool },
     /// The first page, which ends within its range. The span must not be empty.
     Read(Selection),
     /// Closes its whole family. With the spans that it was opened with.

@@ -116,7 +116,9 @@ async fn open(store: &Store, request: pb::OpenSnapshotRequest) -> Result<pb::Ope
     let (lifetime, name @ Name { id, .. }) = (lifetime_of(&request)?, name_of(store, &request)?);
     admit(store, &name.spans())?;
     let mut unclaimed = Unclaimed { node: &store.node, id: SnapshotId(id), spans: Some(name.spans()) };
-    let reply = store.node.ask_snapshot(SnapshotId(id), SnapshotRequest::Open(name.spans(), lifetime)).await;
+    let opening =
+        SnapshotRequest::Open { spans: name.spans(), lifetime, is_named: !request.opening_id.is_empty() };
+    let reply = store.node.ask_snapshot(SnapshotId(id), opening).await;
     unclaimed.spans = None;
     match reply.map_err(status_of)? {
         SnapshotAnswer::Opened(at, _) => {

@@ -67,8 +67,8 @@ impl Snapshots {
             return context.output.snapshots.push((ticket, Err(SnapshotFailure::OldVersion)));
         }
         match request {
-            SnapshotRequest::Open(spans, lifetime) => {
-                self.openings.begin(context, ticket, id, spans, lifetime)
+            SnapshotRequest::Open { spans, lifetime, is_named } => {
+                self.openings.begin(context, ticket, id, spans, lifetime, is_named)
             }
             SnapshotRequest::Read(selection) => self.readings.begin(context, ticket, id, selection),
             SnapshotRequest::Close(spans) => {

@@ -80,7 +80,7 @@ impl World {
         }
         let reader = self.readers.all.len();
         self.readers.all.push(Reader { scans, is_driven: true, ..Reader::default() });
-        self.ask_any(reader, SnapshotRequest::Open(vec![span], lifetime));
+        self.ask_any(reader, SnapshotRequest::Open { spans: vec![span], lifetime, is_named: false });
         reader
     }
 
@@ -110,7 +110,7 @@ impl World {
         self.count("snapshot", name(&reply), 1);
         let (reader, records) = (&mut self.readers.all[number], &mut self.clients.history.snapshots);
         match (request, &reply) {
-            (SnapshotRequest::Open(spans, _), &Ok(SnapshotAnswer::Opened(at, age))) => {
+            (SnapshotRequest::Open { spans, .. }, &Ok(SnapshotAnswer::Opened(at, age))) => {
                 (reader.record, reader.age) = (Some(records.len()), age);
                 records.push(Snapshot { start, end: self.now, at, spans, pages: vec![] });
             }

@@ -462,6 +462,18 @@ fn a_snapshot_whose_lifetime_is_shorter_than_its_opening_opens_and_ends() {
     cluster.finish();
 }
 
+/// `V6-named-openings-wait`.
+#[test]
+fn named_openings_that_are_alike_do_not_wait_for_each_other() {
+    let mut cluster = cluster(ONE);
+    let earlier = cluster.snapshot(7);
+    let [third, first, second] = [3, 1, 2].map(|machine| cluster.begin_twin(machine, earlier));
+    cluster.await_snapshot(first).unwrap();
+    cluster.run_for(ms(50));
+    assert!(cluster.has_answered_reader(second) && cluster.has_answered_reader(third));
+    cluster.finish();
+}
+
 /// `V6-rivals-answer-together`. Nothing but their likeness says that these are one opening.
 #[test]
 fn an_unnamed_opening_that_is_sent_to_each_holder_is_answered_by_one_well_before_the_others() {

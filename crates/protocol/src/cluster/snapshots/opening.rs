@@ -43,6 +43,8 @@ struct Opening {
     time: Timestamp,
     age: Age,
     is_chosen: bool,
+    /// Its caller can close the other sendings later, so it waits for no rivals.
+    is_named: bool,
     /// The nodes that are to answer first.
     rivals: BTreeSet<NodeId>,
     ready_at: Option<Instant>,
@@ -56,6 +58,7 @@ impl Openings {
         id: SnapshotId,
         spans: Vec<Span>,
         lifetime: Duration,
+        is_named: bool,
     ) {
         if self.0.len() >= OPENINGS_MAX {
             return context.output.snapshots.push((ticket, Err(SnapshotFailure::Overloaded)));
@@ -78,6 +81,7 @@ impl Openings {
             time: Timestamp::default(),
             age: Age::default(),
             is_chosen: false,
+            is_named,
             rivals: BTreeSet::new(),
             ready_at: None,
         };
@@ -129,7 +133,7 @@ impl Openings {
     }
 
     pub fn note_rivals(&mut self, context: &Context, pins: &Pins) {
-        for (&id, opening) in self.0.iter_mut().filter(|(_, opening)| opening.ready_at.is_none()) {
+        for (&id, opening) in self.0.iter_mut().filter(|(_, it)| !it.is_named && it.ready_at.is_none()) {
             opening.rivals.extend(pins.rivals(id).filter(|&node| node < context.me));
         }
     }

@@ -21,7 +21,7 @@ impl Script {
         self.begin_reader(Reader { caller, ..Reader::default() }, machine, lifetime)
     }
 
-    /// Sends that snapshot's opening again.
+    /// Sends that snapshot's opening again, under its name.
     pub fn begin_twin(&mut self, machine: u32, of: usize) -> usize {
         let twin =
             Reader { caller: self.world.readers.all[of].caller, twin_of: Some(of), ..Reader::default() };
@@ -29,12 +29,12 @@ impl Script {
     }
 
     fn begin_reader(&mut self, reader: Reader, machine: u32, lifetime: Duration) -> usize {
-        let number = self.world.readers.all.len();
+        let (number, is_named) = (self.world.readers.all.len(), reader.twin_of.is_some());
         self.world.readers.all.push(reader);
         self.world.ask_about_snapshot(
             MachineId(machine),
             number,
-            SnapshotRequest::Open(vec![Span::data()], lifetime),
+            SnapshotRequest::Open { spans: vec![Span::data()], lifetime, is_named },
         );
         number
     }

@@ -8,40 +8,18 @@ those times as unseen, and not refuse.
 With CONTROL=1 the nodes die 3 s after the moves.
 """
 
-import os
-import subprocess
-import tempfile
 import threading
 import time
 
-from faulty_cluster import FaultyCluster, add
-from relayed_nodes import Relay
+from faulty_cluster import FaultyCluster, add, start_bucket
 from small_cluster import CONTROL, need, play, until
 from watched_cluster import write
 
 KEYS, LOST = "abcdefghijklmnop", ("n6", "n7", "n8")
 
 
-def start_bucket() -> subprocess.Popen[bytes]:
-    os.makedirs(f"{(root := tempfile.mkdtemp())}/backups")
-    Relay(10998, 10999).delay = 0.05
-    os.environ.update(AWS_ACCESS_KEY_ID="made-up", AWS_SECRET_ACCESS_KEY="made-up-too", AWS_REGION="here")
-    os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:10998", AWS_ALLOW_HTTP="true")
-    words = [
-        "--host",
-        "127.0.0.1",
-        "--port",
-        "10999",
-        "--access-key",
-        "made-up",
-        "--secret-key",
-        "made-up-too",
-    ]
-    return subprocess.Popen(["s3s-fs", *words, root], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-
-
 def story() -> tuple[bool, str]:
-    bucket = start_bucket()
+    bucket = start_bucket(delay=0.05)
     cluster = FaultyCluster(8, "abcababc", archive="s3://backups/first")
     cluster.spawned.append(bucket)
 

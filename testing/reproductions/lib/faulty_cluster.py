@@ -3,8 +3,10 @@
 import base64
 import contextlib
 import json
+import os
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -43,6 +45,25 @@ def until_staged(story: Story) -> Story:
 
 def nft(rules: str) -> None:
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def start_bucket(delay: float = 0) -> subprocess.Popen[bytes]:
+    """A local S3 server on port 10999, with the bucket `backups`. Whatever starts from now on reaches it through a relay."""
+    os.makedirs(f"{(root := tempfile.mkdtemp())}/backups")
+    Relay(10998, 10999).delay = delay
+    os.environ.update(AWS_ACCESS_KEY_ID="made-up", AWS_SECRET_ACCESS_KEY="made-up-too", AWS_REGION="here")
+    os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:10998", AWS_ALLOW_HTTP="true")
+    words = [
+        "--host",
+        "127.0.0.1",
+        "--port",
+        "10999",
+        "--access-key",
+        "made-up",
+        "--secret-key",
+        "made-up-too",
+    ]
+    return subprocess.Popen(["s3s-fs", *words, root], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def add(key: str, delta: int, quiet: bool = False) -> dict[str, Any]:

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Seven like openings of snapshots at seven nodes take almost a second on an idle cluster.
+"""Like openings of snapshots at many nodes must not wait for one another, if they are named.
 
-Seven workers of one caller each open a snapshot of all keys at the same moment, as behind a balancer. Each node pauses
-for every lower one that has a like opening, although these are named and so cannot be repeats of one.
+Seven workers of one caller each open a snapshot of all keys at the same moment, at seven nodes of an idle cluster, as
+behind a balancer. The slowest may take little more than half a second.
 
 With CONTROL=1 their lifetimes differ by a millisecond each.
 """

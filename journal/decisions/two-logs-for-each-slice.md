@@ -47,5 +47,9 @@ Only current holders are asked. So if all replicas of a range move while the arc
 ## Cost
 
 Each slice is cut twice and hashed on two nodes, and waits for one round trip and the second cut. That CPU time was not measured at the peak.
+Three nodes on four shared cores carried 5,000 transfers a second for 20 s. Their shipping threads took 0.60, 0.58 and 0.65 CPU seconds at version 10, and 1.26, 1.18 and 1.15 at version 11.
+The difference is 1.5% of the nodes' CPU time. All threads together took 37 to 39 s and 42 to 43 s, but the machine was crowded, and the versions differ in more than this rule.
+The rule also [keeps a survivor's backlog out of the archive](../bugs/bug-a-survivor-never-ships-its-backlog.md) if the system range is lost.
+
 With the rule, 250 ordinary seeds with an archive and 200 harsh ones with wrong rows passed. They shipped 41,722 slices after a wrong row was planted, which no storm had judged before.
 Those are compared with the writes of the machines that have no wrong row. For an add, that checks only that it is there.

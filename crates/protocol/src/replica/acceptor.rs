@@ -30,7 +30,7 @@ pub(super) struct Acceptor {
     /// It votes above this, whatever the keys.
     votes_above: Timestamp,
     highest_witnessed: Timestamp,
-    /// That of the share that it last voted for. It votes above all stalled attempts with lower ones.
+    /// That of the share that it last voted for, or got as a learner. It votes above all stalled attempts with lower ones.
     last_limit: Age,
     scans: Scans,
 }

@@ -15,12 +15,18 @@ pub fn scan(cluster: &mut Script, machine: u32, prefixes: &[String]) {
 
 /// Whether a replica votes above the id of a write to k0 that these scans have overtaken.
 fn is_voted_above(versions: Versions, prefixes: &[String]) -> bool {
+    is_voted_above_after(versions, |cluster| scan(cluster, 5, prefixes))
+}
+
+fn is_voted_above_after(versions: Versions, overtake: impl Fn(&mut Script)) -> bool {
     let mut cluster = Script::with(Plan { versions, ..plan(&[&[1, 2, 3]]) });
+    // A replica's first vote is above all that it has witnessed (L3).
+    cluster.commit(4, &["k0.first"]);
     cluster.run_for(ms(10));
     let detour = cluster.hold(|parcel| parcel.from.0 == 4);
     let write = cluster.append(4, &["k0"]);
     cluster.run_for(ms(1));
-    scan(&mut cluster, 5, prefixes);
+    overtake(&mut cluster);
     let above_the_id = cluster.hold_messages(
         |_, message| matches!(message, Message::Proposer(id, ToProposer::Vote(at)) if *at > id.attempt.time),
     );
@@ -52,4 +58,15 @@ fn a_write_is_voted_above_a_scan_whose_span_is_no_longer_listed() {
 #[test]
 fn a_write_is_voted_above_any_scan_of_the_previous_version() {
     assert!(is_voted_above(Versions::Nine, &Vec::from_iter(others(1))));
+}
+
+/// Shares of version 9 have no limit of ages, so none has a higher one than the last.
+#[test]
+fn a_write_keeps_its_fast_path_beside_later_writes_of_other_keys() {
+    for versions in SERVED {
+        assert!(
+            !is_voted_above_after(versions, |cluster| _ = cluster.commit(5, &["k0.other"])),
+            "{versions:?}"
+        );
+    }
 }

@@ -66,6 +66,6 @@ impl Acceptor {
     /// The share must have [passed](Self::pass_lower_limits) all lower limits.
     #[inline]
     pub(super) fn note_limit(&mut self, share: &Share) {
-        self.last_limit = share.ageing.limit.unwrap_or_default();
+        self.last_limit = limit_of(share);
     }
 }

@@ -35,7 +35,7 @@ pub fn is_left_out(map: &Map, share: &Share) -> bool {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
-    /// The next stricken shares that it has not applied, or in a healthy range has not finished.
+    /// The next stricken shares that it has not applied, or in a healthy range has not forgotten.
     Pending { after: Option<ShareId> },
     /// What it knows of these shares, and of any others of their attempts.
     About(Vec<ShareId>),

@@ -19,3 +19,10 @@ fn every_transaction_is_whole_absent_or_listed_as_torn() {
     assert!(counts["recovered"] > seeds / 2, "{counts:?}");
     assert!(["settled", "dropped", "pages-judged"].iter().all(|name| counts[name] > 0), "{counts:?}");
 }
+
+/// At the hearing one replica of a healthy range has finished an attempt, and the other lacks even its body.
+#[test]
+fn a_recovery_settles_what_only_one_living_replica_has_finished() {
+    let run = run(Aim::from(Suite::LostRanges).plan(2_112_197, |_| true), Trace::default());
+    assert!(run.breach.is_none(), "{:?}", run.breach);
+}

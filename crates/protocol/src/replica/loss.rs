@@ -96,16 +96,19 @@ impl Replica {
         }
     }
 
-    /// A healthy range's replica also names those that it has applied, since its peers may not even have their bodies.
-    pub(super) fn stricken(&self, context: &Context) -> impl Iterator<Item = &Share> {
-        let is_healthy = !context.map.is_lost(&self.group.range);
-        let pending = self
-            .records
-            .unfinished_in(..)
-            .filter(move |(_, record)| is_healthy || record.applied().is_none());
-        pending
-            .filter_map(|(_, record)| record.share())
-            .filter(|share| is_stricken(&context.map, &share.route))
+    /// A healthy range's replica also names those that it has applied or finished, since its peers may not even have their bodies.
+    pub(super) fn stricken(&self, context: &Context) -> Vec<Share> {
+        let mut shares = Vec::new();
+        let mut note = |record: &Record| {
+            shares.extend(record.share().filter(|share| is_stricken(&context.map, &share.route)).cloned());
+        };
+        if context.map.is_lost(&self.group.range) {
+            let records = self.records.unfinished_in(..).map(|(_, record)| record);
+            records.filter(|record| record.applied().is_none()).for_each(note);
+        } else {
+            self.records.view_all(&context.journal, &mut note);
+        }
+        shares
     }
 
     pub(super) fn testify_to_loss(

@@ -30,8 +30,8 @@ impl Replicas {
                 rest.sort_unstable_by_key(|share| share.id);
                 for share in rest {
                     testimony.has_more = bytes > PAGE_BYTES;
-                    testimony.pending.extend((!testimony.has_more).then(|| share.clone()));
                     bytes += share.weight();
+                    testimony.pending.extend((!testimony.has_more).then_some(share));
                 }
             }
         }

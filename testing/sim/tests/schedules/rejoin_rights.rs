@@ -461,9 +461,14 @@ fn a_healthy_range_does_not_wait_for_a_recovery_that_has_ended() {
     // Clients of range 1 make these nodes notice that it is down.
     (5..=7).for_each(|machine| _ = cluster.append(machine, &["k0.other"]));
     cluster.run_for(ms(500));
+    // Whoever has abstained is asked again, and would tell them.
+    let untold = cluster.discard_messages(|parcel, message| {
+        parcel.from.0 == 1 && matches!(message, Message::Share(_, ToShare::Decide(_)))
+    });
     cluster.lift(losses);
     cluster.run_for(ms(30_000));
     assert_eq!(cluster.read(5, "k1"), "1,");
+    cluster.lift(untold);
     cluster.lift(slow_copy);
     start_on_the_other_folder(&mut cluster);
     cluster.finish();

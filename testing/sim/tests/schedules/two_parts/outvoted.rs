@@ -6,8 +6,9 @@ use super::secondhand::copy_1_to_3;
 use super::*;
 
 /// Only the wrong part of 1 reaches the coordinator. 3 is behind, and outvotes 1 by its old row. Then 2 dies.
-fn outvote_during(call: fn(&mut Script) -> usize, restarts: bool) -> Option<Answer> {
-    let (mut cluster, call) = outvote_by_an_old_row(unattended(&RANGES), call, restarts);
+fn outvote_during(versions: Versions, call: fn(&mut Script) -> usize, restarts: bool) -> Option<Answer> {
+    let cluster = Script::with(Plan { versions, ..unattended_plan(&RANGES) });
+    let (mut cluster, call) = outvote_by_an_old_row(cluster, call, restarts);
     assert!(cluster.reply(call).is_none());
     cluster.kill(2);
     cluster.await_reply(call).ok()
@@ -39,20 +40,24 @@ fn outvote_by_an_old_row(cluster: Script, call: fn(&mut Script) -> usize, restar
 
 #[test]
 fn no_read_gives_the_row_of_a_replica_that_is_outvoted_meanwhile() {
-    for restarts in [false, true] {
-        let read = |cluster: &mut Script| cluster.get(11, &[PAYER, PAYEE]);
-        if let Some(Answer::Ran { results, .. }) = outvote_during(read, restarts) {
-            assert_eq!(results[0].entries[0].1.value, Value::new("10"));
+    for versions in SERVED {
+        for restarts in [false, true] {
+            let read = |cluster: &mut Script| cluster.get(11, &[PAYER, PAYEE]);
+            if let Some(Answer::Ran { results, .. }) = outvote_during(versions, read, restarts) {
+                assert_eq!(results[0].entries[0].1.value, Value::new("10"));
+            }
         }
     }
 }
 
 #[test]
 fn no_write_gets_the_verdict_of_a_replica_that_is_outvoted_meanwhile() {
-    for restarts in [false, true] {
-        let overdraft = |cluster: &mut Script| begin_to_pay(cluster, 11, "k0/adam", 50);
-        if let Some(Answer::Ran { outcome, .. }) = outvote_during(overdraft, restarts) {
-            assert_eq!(Some(outcome.verdict), DECLINED);
+    for versions in SERVED {
+        for restarts in [false, true] {
+            let overdraft = |cluster: &mut Script| begin_to_pay(cluster, 11, "k0/adam", 50);
+            if let Some(Answer::Ran { outcome, .. }) = outvote_during(versions, overdraft, restarts) {
+                assert_eq!(Some(outcome.verdict), DECLINED);
+            }
         }
     }
 }

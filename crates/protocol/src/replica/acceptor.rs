@@ -12,7 +12,7 @@ mod witness;
 use tessera_map::Range;
 use tessera_model::{Age, GenerationId, Span, Timestamp};
 
-pub(super) use self::ages::highest_vote;
+pub(super) use self::ages::{fence_horizon, highest_vote};
 use self::scans::Scans;
 pub(super) use self::voter::{Fitness, Voter};
 use super::group::Group;
@@ -152,17 +152,18 @@ impl Acceptor {
         self.fences.of(generation)
     }
 
-    /// Returns the fence if it rose. It takes the map's horizon along, which is no lower than that of any
-    /// fence that the replica has been told of.
+    /// Returns the fence if it rose. It takes the [horizon](fence_horizon) along, or that of the fence which the replica
+    /// is told of, if that is higher.
     pub fn raise_fence(
         &mut self,
         context: &Context,
         group: &Group,
         generation: GenerationId,
-        Fence { bound, scans, .. }: Fence,
+        Fence { bound, horizon, scans }: Fence,
     ) -> Option<Fence> {
         let former = self.fence(generation);
-        let fence = former.join(Fence { bound, horizon: context.map.horizon(), scans });
+        let horizon = horizon.clamp(fence_horizon(context), context.map.horizon());
+        let fence = former.join(Fence { bound, horizon, scans });
         if !group.is_open(generation) || fence == former {
             return None;
         }

@@ -9,6 +9,7 @@ use tessera_map::Map;
 use tessera_model::{Age, Timestamp};
 
 use super::Acceptor;
+use crate::context::Context;
 use crate::format::attempt::Share;
 use crate::replica::records::Records;
 
@@ -27,6 +28,13 @@ fn is_stalled(share: &Share) -> bool {
 /// No vote for the attempt is higher, in any of its ranges, and so neither is its timestamp.
 pub(in crate::replica) fn highest_vote(share: &Share) -> Timestamp {
     if is_stalled(share) { share.id.attempt.time + STALLED_REACH } else { limit_of(share).0 }
+}
+
+/// The map's horizon, unless a long step has taken that past the limit which counts during the step's notice. A fence
+/// there would shut out every attempt until the notice is over.
+pub(in crate::replica) fn fence_horizon(context: &Context) -> Timestamp {
+    let limit = context.map.ageing_at(context.clock.time()).limit;
+    limit.map_or(Timestamp::MAX, |Age(limit)| limit).min(context.map.horizon())
 }
 
 impl Acceptor {

@@ -163,3 +163,15 @@ fn a_row_is_not_found_gone_before_its_earlier_readers_have_had_their_turn() {
         cluster.finish();
     }
 }
+
+/// The new horizon is past the limit of ages that counts until then.
+#[test]
+fn writes_go_on_during_the_notice_of_a_step_that_is_longer_than_the_retention() {
+    let mut cluster = Script::with(Plan { horizon_lag: HOUR * 48, ..plan(&[&[1, 2, 3]]) });
+    let (from, counts_from) = (cluster.map().horizon(), cluster.true_time() + HOUR);
+    await_step(&mut cluster, Change::ExpireWithNotice { from, to: from + HOUR * 30, counts_from });
+    for _ in 0..3 {
+        cluster.commit(4, &["k0"]);
+        cluster.run_for(FORGETTING);
+    }
+}

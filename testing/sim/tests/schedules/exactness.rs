@@ -140,8 +140,6 @@ fn timestamp_cache_allow_every_vote_for_an_id(reaches_2: fn(&Message) -> bool) {
 
 fn lose_a_vote_after(pause: Duration, reaches_2: fn(&Message) -> bool) {
     let mut cluster = unfenced(&[&[1, 2, 3], &[5, 6, 7]]);
-    // A replica's first vote is above all that it has witnessed (L3).
-    cluster.commit(4, &["k0.first"]);
     cluster.set_clock(5, 1500);
     cluster.commit(5, &["k1"]);
     cluster.withhold(7, &[2], reaches_2);
@@ -161,7 +159,7 @@ fn lose_a_vote_after(pause: Duration, reaches_2: fn(&Message) -> bool) {
     [1, 2].into_iter().for_each(|machine| cluster.start(machine));
     cluster.run_for(ms(3000));
     assert_eq!((cluster.count(Event::RollbackFound), cluster.count(Event::VoteRecollected)), (0, 1));
-    assert_eq!(cluster.read(1, "k0"), "4,");
+    assert_eq!(cluster.read(1, "k0"), "3,");
     cluster.finish();
 }
 

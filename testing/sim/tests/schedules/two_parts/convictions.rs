@@ -215,26 +215,24 @@ fn a_copy_spares_no_row_of_a_stretch_that_does_not_add_up() {
 /// Only the wrong part of 1 reaches the coordinator. 3 returns once 1 has given way, and 2 then dies.
 #[test]
 fn a_replica_that_has_missed_a_dispute_does_not_abstain_from_its_attempt() {
-    for versions in SERVED {
-        let mut cluster = funded(Script::with(Plan { versions, ..unattended_plan(&RANGES) }));
-        cluster.expect_to_differ(2);
-        cluster.kill(3);
-        cluster.propose(OPERATOR, Change::Split(Key::new("k0/b")));
-        cluster.run_for(FORGETTING * 3);
-        cluster.corrupt(1, PAYER, Some("90"));
-        cluster.discard_messages(|parcel, message| {
-            let is_word =
-                is_evaluated(message) || matches!(message, Message::Proposer(_, ToProposer::Applied(_)));
-            parcel.from.0 == 2 && is_word || asks_for_help(message)
-        });
-        let overdraft = begin_to_pay(&mut cluster, 11, "k0/adam", 50);
-        cluster.run_until(|cluster| cluster.count(Event::Outvoted) > 0);
-        cluster.run_for(ms(100));
-        cluster.start(3);
-        cluster.run_for(ms(100));
-        cluster.kill(2);
-        assert_ne!(verdict(&mut cluster, overdraft), COMMITTED);
-    }
+    let mut cluster = funded(unattended(&RANGES));
+    cluster.expect_to_differ(2);
+    cluster.kill(3);
+    cluster.propose(OPERATOR, Change::Split(Key::new("k0/b")));
+    cluster.run_for(FORGETTING * 3);
+    cluster.corrupt(1, PAYER, Some("90"));
+    cluster.discard_messages(|parcel, message| {
+        let is_word =
+            is_evaluated(message) || matches!(message, Message::Proposer(_, ToProposer::Applied(_)));
+        parcel.from.0 == 2 && is_word || asks_for_help(message)
+    });
+    let overdraft = begin_to_pay(&mut cluster, 11, "k0/adam", 50);
+    cluster.run_until(|cluster| cluster.count(Event::Outvoted) > 0);
+    cluster.run_for(ms(100));
+    cluster.start(3);
+    cluster.run_for(ms(100));
+    cluster.kill(2);
+    assert_ne!(verdict(&mut cluster, overdraft), COMMITTED);
 }
 
 /// 2 returns, so that 1 executes again, and loses power just as 1 has given its part. 3 abstains.

@@ -33,8 +33,8 @@ pub(in crate::replica) fn highest_vote(share: &Share) -> Timestamp {
 /// The map's horizon, unless a long step has taken that past the limit which counts during the step's notice. A fence
 /// there would shut out every attempt until the notice is over.
 pub(in crate::replica) fn fence_horizon(context: &Context) -> Timestamp {
-    let limit = context.map.ageing_at(context.clock.time()).limit;
-    limit.map_or(Timestamp::MAX, |Age(limit)| limit).min(context.map.horizon())
+    let Age(highest) = context.map.ageing_at(context.clock.time()).at(Timestamp::MAX);
+    highest.min(context.map.horizon())
 }
 
 impl Acceptor {

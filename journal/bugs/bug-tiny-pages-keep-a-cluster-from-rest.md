@@ -10,4 +10,5 @@ The cursor gets on through thousands of outcomes, and is not at the end when the
 
 **Not done.** Nobody has waited for that pass to end. The simulator's patience was left as it is.
 
-**Test.** `a_cluster_comes_to_rest_soon_after_a_wrong_row_although_its_pages_are_tiny` is an expected failure.
+**No test.** The seed was an expected failure until [another fix](bug-votes-above-everything.md) changed its run. It now passes, although
+nothing was done about its cause. Release 0.10.0 still shows it.

@@ -13,7 +13,7 @@
 //! slices/.owed/FROM-HASH                    a node has nothing more to ship from before that time (since cluster version 9)
 //! bases/TO-WRITER-LENGTH-HASH               one part
 //! parked/TO-CHECKSUM                        a file of a node's change log
-//! notes/KIND/NUMBER-HASH                    settings, calendars, plans, recoveries, and where the archive was pruned or closed
+//! notes/KIND/NUMBER-HASH                    settings, calendars, stalls, plans, recoveries, and where the archive was pruned or closed
 //! ```
 //!
 //! Every call blocks, so make it on a thread that runs no asynchronous tasks.

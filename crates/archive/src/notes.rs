@@ -26,6 +26,8 @@ pub enum NoteKind {
     Recovery,
     /// When rows went. Its number is the time up to which that is settled. Since cluster version 11.
     Calendar,
+    /// A calendar whose limit held ages back. Its number is a time at which it was still the latest. Since cluster version 11.
+    Stall,
 }
 
 /// Names a note.
@@ -47,6 +49,7 @@ impl NoteKind {
             Self::Fence => "notes/fence",
             Self::Recovery => "notes/recovery",
             Self::Calendar => "notes/calendar",
+            Self::Stall => "notes/stall",
             // Nodes may not delete below `notes/`. The dot keeps it apart from the periods.
             Self::Owed => "slices/.owed",
         }

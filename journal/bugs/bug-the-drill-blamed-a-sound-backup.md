@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** It leaves the rows that have expired by the later time out of both. So it no longer checks those.
 
-**Test.** The reproduction `the-restore-drill-fails-on-a-sound-backup-if-rows-have-lifetimes.py`, which runs the drill as the manual prints it.
+**Test.** `backups::disasters::the_restore_drill_passes_while_rows_go`, which runs the drill as the manual prints it.

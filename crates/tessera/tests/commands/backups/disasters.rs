@@ -7,9 +7,10 @@ use rustix::process::Signal;
 
 use super::bank::{assert_conserved, rows_of};
 use super::place::Place;
+use super::restoring::founders::Founders;
 use super::storms::proxy;
 use super::{back_up, start};
-use crate::harness::{Dev, eventually, strings};
+use crate::harness::{Dev, eventually, strings, tessera};
 
 /// Runs the first script below that heading, and returns what it has printed.
 pub fn drill(heading: &str, dev: &Dev, variables: &[(&str, &str)]) -> String {
@@ -84,4 +85,43 @@ fn every_upload_asks_for_the_encryption_that_the_variables_name() {
         assert!(head.contains("x-amz-server-side-encryption: aws:kms\r\n"), "{head}");
         assert!(head.contains("x-amz-server-side-encryption-aws-kms-key-id: our-key\r\n"), "{head}");
     }
+}
+
+#[test]
+fn the_restore_drill_passes_while_rows_go() {
+    let (dev, [place, new]) =
+        (Dev::start("--nodes 3 --ranges 1 --retention 1min"), [(); 2].map(|()| Place::folder()));
+    let accepted = |_| format!("--archives {},{}", place.url, new.url);
+    let spares = Founders::named(&["m0", "m1", "m2"], &place, accepted);
+    // One goes in each tick of the next two minutes.
+    let steps =
+        Vec::from_iter((0..500).map(|number| format!("put-for {}ms k{number:03} 1", number * 234 + 1)));
+    dev.spawn(["txn", "put kept 1"].into_iter().chain(steps.iter().map(String::as_str))).wait().succeeds();
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    eventually("rows have begun to go", || (dev.run("get k000").code != Some(0)).then_some(()));
+    let variables = [("ARCHIVE", &*place.url), ("NEW_ARCHIVE", &new.url), ("NEW_NODES", &spares.addresses())];
+    assert!(drill("### A drill", &dev, &variables).contains("the restored cluster has exactly the rows"));
+}
+
+#[test]
+fn the_nodes_of_a_restore_need_only_keys_that_may_get_objects() {
+    let mut place = Place::bucket();
+    let dev = Dev::start_with("--nodes 3 --ranges 1", &place.variables());
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    dev.run("put greeting hello").succeeds();
+    dev.run("backup stop").succeeds();
+    place.put_behind(|endpoint| {
+        proxy::start(endpoint, |request| {
+            let reads = ["GET ", "HEAD "].iter().any(|verb| request.head.starts_with(verb));
+            if reads && !request.head.contains("list-type") {
+                return request.forward();
+            }
+            Ok(request.answer(("403 Forbidden", "<Error><Code>AccessDenied</Code></Error>")))
+        })
+    });
+    let founders = Founders::start(3, &place);
+    // The command itself has all rights.
+    place.put_behind(str::to_owned);
+    founders.restore(&place, "").succeeds();
+    assert_eq!(tessera(&format!("get greeting --addr {}", founders.address(0))).succeeds().trim(), "hello");
 }

@@ -65,6 +65,11 @@ pub enum Error {
     Overdue { wait: Box<Wait>, silence: Duration, mark: Timestamp },
     #[error("the archive was pruned up to {before}, and no longer has {at}; begin again from a later cut")]
     Pruned { at: Timestamp, before: Timestamp },
+    #[error(
+        "the archive lacks its newest calendars, which say what rows had gone at {at}; \
+         copy `notes/` again from the original, or choose a time up to {known_until}"
+    )]
+    NoCalendar { at: Timestamp, known_until: Timestamp },
     #[error("a temporary file failed ({0}); make room in the folder for temporary files, or choose another")]
     Scratch(#[from] std::io::Error),
     #[error("line {second} has the same key as line {first}; remove one of them")]
@@ -113,6 +118,7 @@ impl Error {
             | Self::UnknownForm { .. }
             | Self::Foreign { .. }
             | Self::Pruned { .. }
+            | Self::NoCalendar { .. }
             | Self::Scratch(_)
             | Self::RepeatedKey { .. }
             | Self::Invalid(_) => {}

@@ -129,6 +129,9 @@ impl Archive {
         // The last speaks for all later times too.
         let old = calendars.partition_point(|note| note.number < before.0).saturating_sub(1);
         self.delete_notes(&calendars[..old])?;
+        let (stalls, settled) =
+            (self.notes(NoteKind::Stall)?, calendars.last().map_or(0, |note| note.number));
+        self.delete_notes(&stalls[..stalls.partition_point(|note| note.number < before.0.max(settled))])?;
         self.prune_recoveries(before)?;
         Ok(pruned)
     }

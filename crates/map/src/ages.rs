@@ -16,6 +16,8 @@ use super::Map;
 const GRACE: (u32, Duration) = (4, Duration::from_secs(5));
 /// They go back about one retention, and so outlast an archive that is away, or a range that awaits its recovery.
 const STALLS_KEPT: usize = 256;
+/// This is longer than a step's notice. So whatever counted this long before the last step counts for all present timestamps.
+const NOTICE_MAX: Duration = Duration::from_secs(5);
 
 /// The timestamps from `limit` up to `until` all have the age of `limit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,25 +69,46 @@ impl Calendar {
         self.stalls.latest_from
     }
 
+    /// The last timestamp whose age no step can change, since that is settled, or is not held back.
+    pub fn known_until(&self) -> Timestamp {
+        let settled = Timestamp(self.settled_until().0.saturating_sub(1));
+        self.latest.limit.map_or(Timestamp::MAX, |limit| limit.0.max(settled))
+    }
+
     pub fn age_at(&self, time: Timestamp) -> Age {
         self.stalls.ageing_at(time, self.latest).at(time)
     }
 }
 
 impl Map {
-    /// A reader at this timestamp finds no row whose expiry is no later.
+    /// A reader that now has this timestamp finds no row whose expiry is no later.
     #[inline]
     pub fn age_at(&self, time: Timestamp) -> Age {
         self.ageing_at(time).at(time)
     }
 
     /// For an attempt that begins at this time. Its limit is ahead of the timestamps unless the horizon lags.
+    ///
+    /// After a jump of the clocks, the steps may name timestamps that those of an idle range are far behind. It gets their limits too.
     #[inline]
     pub fn ageing_at(&self, time: Timestamp) -> Ageing {
         match &self.header.extension.v11 {
-            Some(v11) => v11.stalls.ageing_at(time, self.latest_ageing()),
+            Some(v11) => {
+                v11.stalls.ageing_at(time.max(v11.stalls.latest_from - NOTICE_MAX), self.latest_ageing())
+            }
             None => self.latest_ageing(),
         }
+    }
+
+    /// For a timestamp that has passed. Before version 11 no map records how far the horizon lagged then, so this takes
+    /// it to have gained all that it could until `now`. A row then counts as gone only if it had gone even so.
+    pub fn past_age_at(&self, time: Timestamp, now: Timestamp) -> Age {
+        if let Some(calendar) = self.calendar() {
+            return calendar.age_at(time);
+        }
+        let ageing = self.latest_ageing();
+        let gain = self.horizon_gain_max(Duration::from_nanos(now.0.saturating_sub(time.0)));
+        Ageing { limit: ageing.limit.map(|limit| Age(limit.0 - gain)), ..ageing }.at(time)
     }
 
     /// `None` before version 11.

@@ -50,6 +50,12 @@ impl Map {
         Some(self.horizon_due_at(wall).min(reach)).filter(|&next| stood >= step && next > self.horizon())
     }
 
+    /// How far it can move in that time, if it had not stood for more than a step before.
+    pub(crate) fn horizon_gain_max(&self, passed: Duration) -> Duration {
+        let stood = passed + self.step();
+        stood + stood / GAIN_PARTS
+    }
+
     /// The change that moves the horizon there. Where the version allows, it raises ages only from that timestamp on.
     pub fn step_to(&self, to: Timestamp, counts_from: Timestamp) -> Change {
         let from = self.horizon();

@@ -37,7 +37,7 @@ use tessera_store::Changelog;
 use tokio::sync::{Semaphore, oneshot};
 
 pub use self::access::{ArchiveAccess, ShippingError};
-pub use self::calendars::archived_age;
+pub use self::calendars::{archived_age, store_calendar};
 use self::known::Known;
 pub use self::known::{Base, SpanStatus};
 pub use self::owed::FoundWrites;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessera_map::Map;
-use tessera_model::{AttemptId, Cell, Expiry, Key, RequestId, Row, Timestamp, Value, Verdict, Version};
+use tessera_model::{Age, AttemptId, Cell, Expiry, Key, RequestId, Row, Timestamp, Value, Verdict, Version};
 use tessera_protocol::backup::{Region, Regions};
 use tessera_protocol::disk::{keys_written, verdict_of};
 use tessera_protocol::loss::{rerun, sum};
@@ -65,13 +65,14 @@ impl Draft {
 }
 
 /// The archive must have all but the `lost` regions of the times from the earliest of them on. They all end at the same time.
-/// Whatever it has within them is passed over.
+/// Whatever it has within them is passed over. The map is that of `now`.
 pub fn draft<A: Archived>(
     map: &Map,
     archive: &A,
     lost: &[Region],
     evidence: &Evidence,
     logs: Logs,
+    now: Timestamp,
 ) -> Result<Draft, A::Error> {
     let times = lost.iter().map(|it| it.times.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
     let times = times.unwrap_or_default();
@@ -92,7 +93,7 @@ pub fn draft<A: Archived>(
     }
     draft.dropped.extend(dropped.into_values().filter(|it| it.id.as_ref().is_none_or(|id| ids.remove(id))));
     draft.dropped.retain(|dropped| !draft.torn.iter().any(|torn| may_be_resend(dropped, torn, lost)));
-    find_former_values(map, archive, times.start, &mut draft).map(|()| draft)
+    find_former_values(|time| map.past_age_at(time, now), archive, times.start, &mut draft).map(|()| draft)
 }
 
 /// A transaction that has lost its id is known only by its writes. To call its resend dropped would invite a second payment.
@@ -281,7 +282,7 @@ impl Transaction {
 
 /// A slice has no deltas, and an operator needs to know by how much each torn transaction has changed a balance.
 fn find_former_values<A: Archived>(
-    map: &Map,
+    age_at: impl Fn(Timestamp) -> Age,
     archive: &A,
     from: Timestamp,
     draft: &mut Draft,
@@ -307,7 +308,7 @@ fn find_former_values<A: Archived>(
     for Torn { version, standing, .. } in &mut draft.torn {
         for Standing { key, before, .. } in standing {
             let mut earlier = values.range((key.clone(), Version::default())..(key.clone(), *version));
-            let found = earlier.next_back().and_then(|(_, row)| row.as_ref()?.at(map.age_at(version.at)));
+            let found = earlier.next_back().and_then(|(_, row)| row.as_ref()?.at(age_at(version.at)));
             *before = found.map(|row| row.value.clone());
         }
     }

@@ -75,7 +75,9 @@ impl Args {
                 note("the archive has no settings, as after an import, so the cluster gets the usual ones");
             }
             let lacks_outcomes = archive.lacks_outcomes()?;
-            let age = tessera_node::archived_age(&archive, at)?;
+            // A time that the slices do not reach has no age either, and their gap says more.
+            let age = tessera_node::archived_age(&archive, at)
+                .or_else(|error| archive.cut(&Span::data(), at).and(Err(error)))?;
             Ok(Some(Restore { url, archive, at, age, archived, is_import, lacks_outcomes, force }))
         });
         open.await

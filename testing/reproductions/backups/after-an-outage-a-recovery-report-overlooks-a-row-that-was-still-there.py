@@ -5,7 +5,7 @@ The cluster is off for 25 s, with a retention of 60 s, so rows go late. Ten tran
 0 in its place and credit the shop. The shop's range is lost before it has shipped the credits, and is recovered 30 s
 later (promise 15).
 
-With VERSION=10 the report has no former values, since that cluster version does not record how late rows went. With
+With VERSION=10 the cluster has that version, which does not record how late rows went. With
 CONTROL=1 there is no outage.
 """
 

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""An archive that lacks its newest calendars passes `tessera backup verify`, and its export has rows that had gone.
+"""An archive that lacks its newest calendars must not pass `tessera backup verify` and export rows that had gone.
 
 The archive of a running cluster is copied folder by folder in the order of their names, as rsync does, and 20 s pass
-between notes/ and slices/. An export of the copy then has rows that a scan before its time no longer found. That breaks
-promises 13 and 15.
-
-The last calendar speaks for all later times, and no slice says which calendar it needs.
+between notes/ and slices/. No export of the copy may have rows that a scan before its time no longer found (promises 13
+and 15).
 
 With CONTROL=1, notes/ is copied last.
 """

@@ -135,7 +135,8 @@ impl<'a> Shipper<'a> {
             self.settings.doubt();
         }
         self.settings.check(archive, &link.map())?;
-        self.calendar.keep_up(archive, &link.map())?;
+        let until = shipment.slices.iter().map(|slice| slice.region.times.end).max().unwrap_or_default();
+        self.calendar.keep_up(archive, &link.map(), until)?;
 
         let mut object = object_of(link, archive, &shipment)?;
         link.with_log(|log| log.recycle(shipment.slices));

@@ -158,6 +158,7 @@ pub fn exit_of(error: &Error) -> Option<Exit> {
         | Error::Doubted(_)
         | Error::Interrupted { .. }
         | Error::Pruned { .. }
+        | Error::NoCalendar { .. }
         | Error::Foreign { .. } => Some(Exit::Refused),
         Error::SlicesDiffer { .. } | Error::BasesDiffer { .. } => Some(Exit::Differ),
         Error::Missing { .. }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
 use tessera_archive::{Checkpoint, NoteKind, Pruned, Verified};
-use tessera_node::LoadError;
+use tessera_node::{LoadError, archived_age};
 
 use super::newest::held_back;
 use super::{Source, time};
@@ -24,6 +24,12 @@ pub async fn verify(source: Source, start: Checkpoint, common: &Common) -> Resul
         }
         if problems.is_empty() {
             problems.extend(held_back(archive)?);
+        }
+        if let Some(newest) = windows.restorable.last().filter(|_| problems.is_empty()) {
+            match archived_age(archive, *newest.end()) {
+                Err(error) if error.is_of_access() => return Err(error.into()),
+                age => problems.extend(age.err().map(|problem| problem.to_string())),
+            }
         }
         if !windows.restorable.is_empty()
             && archive.notes(NoteKind::Settings)?.is_empty()

@@ -15,6 +15,7 @@ use tessera_recovery::{Archived, Draft, Evidence, Logs, Transaction, draft};
 
 use super::members::of_all;
 use super::{PATIENCE, PAUSE, keep, kept, loss_of, on_archive};
+use crate::backup::time;
 use crate::cluster::Cluster;
 use crate::exit::Exit;
 use crate::output::note;
@@ -75,7 +76,9 @@ pub async fn prepare(cluster: &Cluster, archive: &Archive) -> Result<(u128, Prop
         evidence.join(kept(archive, hash).await?);
     }
     let regions = lost.clone();
-    let draft = on_archive(archive, move |it| draft(&map, &Reader(it), &regions, &evidence, logs)).await?;
+    let draft =
+        on_archive(archive, move |it| draft(&map, &Reader(it), &regions, &evidence, logs, time::now()))
+            .await?;
     let proposal = Proposal { since: loss.since, at, lost, draft };
     let hash = keep(archive, loss.plan.at, &proposal).await?;
     Ok((hash, kept(archive, hash).await?))

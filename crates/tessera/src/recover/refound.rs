@@ -91,8 +91,9 @@ async fn publish(cluster: &mut Cluster, archive: &Archive, hash: u128, proposal:
     let has_lost_outcomes = proposal.draft.has_lost_outcomes();
     let archive = &archive
         .writing(tessera_archive::Format::of_cluster(cluster.map.version().has_second_archive_format()));
-    let early_ids = cluster.map.end_of_early_ids();
+    let (early_ids, map, at) = (cluster.map.end_of_early_ids(), cluster.map.clone(), proposal.at);
     on_archive(archive, move |archive| {
+        tessera_node::store_calendar(archive, &map, at)?;
         if has_lost_outcomes {
             archive.note_lost_ids(&regions, early_ids)?;
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::backups::place::{Place, decoded, lines_of, row_lines, time};
+use crate::backups::place::{Place, decoded, files_under, lines_of, row_lines, time};
 use crate::backups::restoring::founders::Founders;
 use crate::harness::{Dev, eventually, tessera};
 
@@ -124,4 +124,26 @@ fn a_restore_with_a_longer_retention_brings_no_row_back() {
     founders.restore(&place, &format!("--at {at} --retention 7d")).succeeds();
     let scan = tessera(&format!("scan --json --addr {}", founders.address(0))).succeeds();
     assert_eq!(keys(&lines_of(&scan)[0]["entries"]), ["kept"]);
+}
+
+/// A copy of a live archive, folder by folder, is like that.
+#[test]
+fn an_archive_without_its_newest_calendars_fails_verify_and_brings_no_row_back() {
+    let (mut dev, place) = (Dev::start("--nodes 3 --ranges 1 --retention 1min"), Place::folder());
+    dev.run(&format!("backup start --to {} --tick 200ms", place.url)).succeeds();
+    dev.run("backup now").succeeds();
+    dev.run("put brief 1 --keep-for 4s").succeeds();
+    eventually("the row has gone", || (dev.run("get brief").code != Some(0)).then_some(()));
+    let late = time(&dev.json("backup now")["at"]);
+    dev.stop();
+    assert!(place.window().contains(&late) && place.export(late).is_empty());
+
+    let [calendars, stalls] =
+        ["calendar", "stall"].map(|it| files_under(&place.path().join("notes").join(it)));
+    let first = calendars.iter().min().unwrap();
+    calendars.iter().chain(&stalls).filter(|it| *it != first).for_each(|it| fs::remove_file(it).unwrap());
+    let restore = Founders::start(3, &place).restore(&place, "");
+    for ended in [place.run("backup verify"), place.run(&format!("export --at {late}")), restore] {
+        assert!(ended.code != Some(0) && ended.stderr.contains("lacks its newest calendars"), "{ended:?}");
+    }
 }

@@ -124,6 +124,26 @@ fn no_row_goes_when_one_clock_or_all_jump_by_a_year() {
     }
 }
 
+/// Only the system range is busy meanwhile, so the timestamps of the other do not jump with the clocks.
+#[test]
+fn a_row_goes_on_time_in_a_range_that_was_idle_through_a_brief_jump_of_all_clocks() {
+    let mut cluster = ageing(&[&[5, 6, 7]]);
+    cluster.run_for(ms(2000));
+    for (ahead_ms, length) in [(3_600_000, ms(4000)), (0, ms(6000))] {
+        (1..=OPERATOR).for_each(|machine| cluster.set_clock(machine, ahead_ms));
+        cluster.run_for(length);
+    }
+    let due = cluster.true_time() + ms(1000);
+    assert!(cluster.map().calendar().unwrap().settled_until() > due + ms(60_000), "the steps do not lead");
+    let put = Operation::TimedPut(Key::new("k0"), Value::new("7"), Lifetime::Until(due.0 / 1_000_000));
+    let call = cluster.write(5, vec![], vec![put]);
+    assert_eq!(verdict(&mut cluster, call), Verdict::Committed);
+    assert!(cluster.report(5).clock.unwrap().timestamps < due, "the range's timestamps lead");
+    assert!(is_found(&mut cluster, 5, "k0"));
+    run_to(&mut cluster, due + ms(1500));
+    assert!(!is_found(&mut cluster, 5, "k0"));
+}
+
 #[test]
 fn a_coordinator_with_a_slow_clock_does_not_bring_a_row_back() {
     let mut cluster = ageing(&[&[1, 2, 3]]);
@@ -153,6 +173,24 @@ fn nor_does_one_with_an_old_map() {
         cluster.node(OPERATOR).map().is_some_and(|map| map.epoch() == cluster.map().epoch())
     });
     assert!(!is_found(&mut cluster, OPERATOR, "k0"));
+    let read = cluster.get(5, &["k0", "k0.other"]);
+    cluster.run_for(ms(5));
+    cluster.lift(unaware);
+    assert!(!has_row(&mut cluster, read));
+}
+
+#[test]
+fn nor_does_one_that_has_missed_a_step_for_longer_than_its_notice() {
+    let mut cluster = ageing(&[&[1, 2, 3]]);
+    let expiry = put(&mut cluster, "k0", Lifetime::For(10_000));
+    (1..=OPERATOR).for_each(|machine| cluster.set_clock(machine, YEAR_MS));
+    cluster.run_until(|cluster| cluster.map().age_at(Timestamp::MAX).0 + ms(700) > expiry);
+    assert!(is_found(&mut cluster, 5, "k0"));
+    let unaware = cluster.hold(|parcel| parcel.to.0 == 5);
+    cluster.run_until(|cluster| cluster.map().age_at(Timestamp::MAX).0 >= expiry);
+    cluster.run_for(ms(3100));
+    assert!(!is_found(&mut cluster, OPERATOR, "k0"));
+    assert!(cluster.node(5).map().unwrap().age_at(Timestamp::MAX).0 < expiry);
     let read = cluster.get(5, &["k0", "k0.other"]);
     cluster.run_for(ms(5));
     cluster.lift(unaware);

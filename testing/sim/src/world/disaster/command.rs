@@ -252,7 +252,7 @@ impl World {
         for &hash in &loss.plan.evidence {
             evidence.join(postcard::from_bytes(&it.evidence[hash as usize]).expect("it was encoded"));
         }
-        let Ok(draft) = draft(map, self, &lost, &evidence, logs);
+        let Ok(draft) = draft(map, self, &lost, &evidence, logs, crate::time::WALL_ORIGIN + self.now);
         Ok((loss.since, at, lost, draft))
     }
 

@@ -19,6 +19,8 @@ const SPANS_MAX: usize = 256;
 const BYTES_MAX: usize = 256 << 10;
 /// Of attempts that wait, and of those that are proved. Whoever waits for another one asks again.
 const ATTEMPTS_MAX: usize = 16_384;
+/// Of answers in a row that came after their attempts were forgotten. Each retry would then wait for a new one, for ever.
+const LATE_ANSWERS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct FellowProofs {
@@ -29,6 +31,7 @@ pub(crate) struct FellowProofs {
     question: Option<Question>,
     proved: BTreeSet<ShareId>,
     is_all_proved: bool,
+    late_answers: u32,
 }
 
 struct Question {
@@ -94,6 +97,11 @@ impl FellowProofs {
         attempts
     }
 
+    /// Call it for each question that has ended. Once too many were late, the next is about the whole range.
+    pub fn note_answer(&mut self, is_late: bool) {
+        self.late_answers = if is_late { self.late_answers + 1 } else { 0 };
+    }
+
     /// What to send each fellow, if it is time.
     pub fn ask(&mut self, context: &mut Context, range: &Span) -> Option<ToRange> {
         if self.question.is_none() {
@@ -117,7 +125,8 @@ impl FellowProofs {
         let is_stuck =
             |id: &ShareId| id.attempt.time + context.timing.stranded_after() < context.clock.time();
         let needs_all = attempts.len() < self.waiting.len()
-            && (!self.absent.is_empty() || attempts.is_empty() && self.waiting.keys().any(is_stuck));
+            && (!self.absent.is_empty() || attempts.is_empty() && self.waiting.keys().any(is_stuck))
+            || self.late_answers >= LATE_ANSWERS_MAX && !self.waiting.is_empty();
         let (attempts, spans) = match needs_all {
             true => (None, vec![range.clone(), range.listing()]),
             false if attempts.is_empty() => return None,

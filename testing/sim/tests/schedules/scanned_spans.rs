@@ -64,9 +64,6 @@ fn a_write_is_voted_above_any_scan_of_the_previous_version() {
 #[test]
 fn a_write_keeps_its_fast_path_beside_later_writes_of_other_keys() {
     for versions in SERVED {
-        assert!(
-            !is_voted_above_after(versions, |cluster| _ = cluster.commit(5, &["k0.other"])),
-            "{versions:?}"
-        );
+        assert!(!is_voted_above_after(versions, |cluster| cluster.commit(5, &["k0.other"])), "{versions:?}");
     }
 }

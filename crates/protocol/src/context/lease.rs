@@ -1,8 +1,8 @@
 //! D6: a node answers clients only while no recovery can have given it up.
 //!
 //! A recovery may give up any nodes that leave the system range a quorum, even all replicas of a range. Those nodes may still
-//! run, and reach each other. All others then stop echoing their probes. So the echoes of nodes without which the system range
-//! has no quorum show that this node was not given up when the probes left, and a recovery waits until that has run out.
+//! run, and reach each other. All others then stop echoing their probes. So the echoes of a quorum of the system range
+//! show that this node was not given up when the probes left, and a recovery waits until that has run out.
 
 use tessera_map::Nodes;
 use tessera_model::{Instant, NodeId};
@@ -43,8 +43,9 @@ impl Context {
                 Some(self.node.links.liveness(node)?.answered_through()).filter(|&at| at > Instant::default())
             }
         };
+        // A closing generation, or one set of a joint one, may since have ceased to count without knowing it.
         let bars_a_recovery =
-            |&at: &Instant| !system.generations().all(|open| open.quorum(|node| vouched_at(node) < Some(at)));
+            |&at: &Instant| system.current.iter().all(|it| it.quorum(|node| vouched_at(node) >= Some(at)));
         if let Some(at) = system.holders().into_iter().filter_map(vouched_at).filter(bars_a_recovery).max() {
             self.node.leased_until = self.node.leased_until.max(at + self.timing.lease);
         }

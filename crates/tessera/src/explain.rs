@@ -102,7 +102,7 @@ fn node_trouble(name: &str, report: Option<&pb::ReportResponse>) -> Option<Strin
         return Some(format!("{name} is up, but waits; see the alarms"));
     } else if !report.serving {
         return Some(format!(
-            "{name} is up but not serving: it is starting, stopping or having its disk checked"
+            "{name} is up but not serving: it is starting, stopping, having its disk checked or cut off from the system range"
         ));
     }
     let quiet =

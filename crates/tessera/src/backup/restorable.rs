@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tessera_api::pb;
-use tessera_console::ArchiveHealth;
+use tessera_console::{ArchiveHealth, is_heard};
 use tessera_map::{Map, Range};
 use tessera_model::{Epoch, NodeId, RangeId, Timestamp};
 use tonic::Code;
@@ -116,7 +116,10 @@ async fn ask_now(cluster: &mut Cluster, since: Epoch) -> Result<u64> {
     let mut unlogged = HashSet::new();
     loop {
         let reports = cluster.reports(|_| true).await;
-        let serving = reports.iter().filter(|(_, report)| report.serving && report.archive.is_some());
+        // Without the system range no node serves clients for long (D6), but the other ranges still give a time.
+        let lacks_leases = !is_heard(&cluster.map, cluster.map.system_range(), |node| reports.get(&node))
+            && !reports.values().any(|report| report.serving);
+        let serving = reports.iter().filter(|(_, it)| (it.serving || lacks_leases) && it.archive.is_some());
         let serving: Vec<_> = serving.filter_map(|(&node, _)| cluster.map.member(node)).collect();
         if let Some(member) = fastrand::choice(those_that_log(serving, &unlogged, |member| member.id)?) {
             let address = &member.profile.client_address;

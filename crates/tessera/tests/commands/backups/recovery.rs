@@ -277,6 +277,24 @@ fn nothing_is_given_up_without_an_archive_or_with_the_system_range() {
 }
 
 #[test]
+fn without_the_system_range_the_status_says_why_no_node_serves_and_the_archive_can_be_awaited() {
+    let (place, mut dev) = (Place::folder(), Dev::start("--nodes 5 --ranges 1"));
+    let (holders, others) = dev.placement(&dev.ranges()[0]);
+    dev.via = NAMES.iter().find(|name| **name == holders[0]).unwrap();
+    dev.run(&format!("backup start --to {}", place.url)).succeeds();
+    dev.run("put last 1").succeeds();
+    kill(&dev, &[&others[0], &others[1], &holders[2]]);
+    std::thread::sleep(tessera_protocol::Timing::default().lease);
+    eventually("the leases run out", || {
+        let status = dev.run("status").stdout;
+        let reason = "no node serves clients for long without the system range";
+        (status.contains(" 0 of 5 nodes serving") && status.contains(reason)).then_some(())
+    });
+    let now = time(&dev.json("backup now")["at"]);
+    assert_eq!(lines_of(&row_lines(&place.run(&format!("export --at {now}")).succeeds())).len(), 1);
+}
+
+#[test]
 fn a_certificate_that_is_no_admins_is_named_and_no_node_is_called_silent() {
     let (place, dev) = (Place::folder(), Dev::start("--nodes 3 --ranges 1 --tls"));
     dev.run(&format!("backup start --to {}", place.url)).succeeds();

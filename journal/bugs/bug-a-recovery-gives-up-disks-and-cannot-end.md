@@ -20,3 +20,9 @@ waited for the lost range for ever, if only one living peer had applied it. Such
 
 **Still open.** The plan must fit one row of the map, which is about 10,000 shares, and its size is known only after the disks are given
 up. To leave out the shares that write nothing is unsafe, since a late decision would be believed. It needs a plan in several epochs.
+Each healthy range counts an attempt anew, so 2,500 transactions over ten ranges are enough.
+The expected failure is `a_recovery_ends_however_many_attempts_are_in_doubt`.
+
+Two ways to refuse beforehand were weighed, and not built. The nodes' counts of records include all that only queues behind an attempt in
+doubt. They would bar recoveries that can end, and the restore that follows loses the healthy ranges' later writes. An exact count needs a
+new question to the nodes, since they testify only about a loss that the map has.

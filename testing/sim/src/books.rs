@@ -92,7 +92,9 @@ impl Books {
             });
             let is_listed = listed.is_some();
             // A boundary may lie between an account and its receipt, and then only the list says which of them stands.
-            for ((account, _, change), &runs) in legs.iter().zip(&runs) {
+            for ((account, receipt, change), &runs) in legs.iter().zip(&runs) {
+                let is_parted = is_unseen(account, Timestamp::MAX) || is_unseen(receipt, Timestamp::MAX);
+                let listed = listed.filter(|_| is_parted);
                 let stands = |torn: &Torn| torn.standing.iter().any(|it| it.key == *account);
                 *expected.entry(account).or_default() += change * listed.map_or(runs, |it| stands(it).into());
             }

@@ -425,6 +425,24 @@ fn before_version_11_the_lost_id_of_a_fast_clock_is_refused_too() {
     resend_the_lost_id_of_a_fast_clock(Versions::Previous);
 }
 
+/// The plan has an entry for each attempt in each healthy range, and must fit one row of the map.
+#[test]
+#[should_panic = "more than the map can hold"]
+fn a_recovery_ends_however_many_attempts_are_in_doubt() {
+    const RANGES: usize = 10;
+    let mut layout = [HEALTHY; RANGES];
+    layout[0] = &[1, 2, 3];
+    let mut cluster = cluster(Plan::calm(7, &layout).without_delegates());
+    lose_results_for(&mut cluster, HEALTHY);
+    for number in 0..2500 {
+        let lists = Vec::from_iter((0..RANGES).map(|range| format!("k{range:02}/{number}")));
+        let call = cluster.append(1, &Vec::from_iter(lists.iter().map(String::as_str)));
+        assert!(cluster.await_reply(call).is_ok());
+    }
+    cluster.lose(&[1, 2]);
+    cluster.recover();
+}
+
 fn resend_the_lost_id_of_a_fast_clock(versions: Versions) {
     let mut cluster = cluster(Plan { versions, ..plan() });
     cluster.take_archive_away(LONG * 2);

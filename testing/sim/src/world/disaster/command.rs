@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tessera_map::{Change, Loss, Map, Nodes, Restored, Stage, Standing, UNNOTED_ID_LEAD};
+use tessera_map::{Change, Loss, Map, Nodes, Plan, Restored, Stage, Standing, UNNOTED_ID_LEAD};
 use tessera_model::{Cell, CopyId, Key, NodeId, Opaque, RangeId, RequestId, Row, Span, Timestamp};
 use tessera_protocol::backup::{FirstCopy, Region, Regions};
 use tessera_protocol::disk::{BulkWork, Completion};
@@ -212,6 +212,11 @@ impl World {
                     return waits("settling", "the plan");
                 }
                 let (mut plan, evidence) = hearing.settle(map, loss);
+                assert!(
+                    plan.weight() <= Plan::BYTES_MAX,
+                    "{} attempts are in doubt, more than the map can hold",
+                    plan.settlements.len()
+                );
                 // D5. The clients' clocks are right, so no id was further ahead than the true time.
                 plan.at = plan.at.max((plan.at + UNNOTED_ID_LEAD).min(WALL_ORIGIN + self.now));
                 let evidence = encode(&evidence);

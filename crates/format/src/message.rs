@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tessera_map::{Address, Change, Range, Refusal};
+use tessera_map::{Address, Change, Nodes, Range, Refusal};
 use tessera_model::{
     CopyId, Epoch, GenerationId, IncarnationId, Instant, Key, Opaque, RangeId, Row, Span, Timestamp,
 };
@@ -195,6 +195,8 @@ pub enum ToShare {
         at: Timestamp,
         pair: Pair,
     },
+    /// From version 11 on. As `Abstains`, but the sender does not hear these voters, so they have proved no rows to it (W7).
+    AbstainsWithout(GenerationId, Box<Nodes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -237,6 +239,8 @@ pub enum ToProposer {
     EarlyPart(Box<(Timestamp, Part, Results)>),
     /// From version 10 on. The sender had not fenced this read of one range when it took its rows (Q6).
     Unfenced,
+    /// From version 11 on. See [`ToShare::AbstainsWithout`].
+    AbstainsWithout(Box<Nodes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

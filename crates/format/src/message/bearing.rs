@@ -98,6 +98,7 @@ impl ToShare {
             | Self::Confirm
             | Self::HoldsUp
             | Self::Abstains(..)
+            | Self::AbstainsWithout(..)
             | Self::AskPart
             | Self::Delegated { .. }
             | Self::AskEarly { .. }

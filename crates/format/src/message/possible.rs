@@ -125,6 +125,7 @@ impl Possible for ToShare {
             | Self::Confirm
             | Self::HoldsUp
             | Self::Abstains(..)
+            | Self::AbstainsWithout(..)
             | Self::AskPart
             | Self::Covered(..)
             | Self::Awaited
@@ -150,6 +151,7 @@ impl Possible for ToProposer {
             Self::Busy(_)
             | Self::Confirmed(_)
             | Self::Abstains
+            | Self::AbstainsWithout(_)
             | Self::Applied(_)
             | Self::Declines
             | Self::Forecast(_)

@@ -97,4 +97,6 @@ features! {
     has_open_settlements since V11;
     /// The map bounds the ids that have run far ahead of the clocks, so that a recovery can refuse them.
     has_early_ids since V11;
+    /// An abstention names the voters whose rows its sender could not have proved.
+    has_unproved_voters since V11;
 }

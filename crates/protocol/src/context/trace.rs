@@ -88,7 +88,7 @@ impl Said {
             ToProposer::Late(_) | ToProposer::Gone(_) => Self::TooLate,
             ToProposer::Busy(_) => Self::Busy,
             ToProposer::Accepted(..) => Self::Accepted,
-            ToProposer::Abstains | ToProposer::Declines => Self::Abstention,
+            ToProposer::Abstains | ToProposer::AbstainsWithout(_) | ToProposer::Declines => Self::Abstention,
             ToProposer::Outbid(_) | ToProposer::Known(_) => Self::Recovery,
             ToProposer::Confirmed(_) | ToProposer::Unfenced => Self::Confirmation,
             ToProposer::Forecast(_) | ToProposer::Applied(_) => Self::Part,

@@ -84,12 +84,13 @@ impl LoneWitness {
                 | ToShare::SecondhandPart(generation, _)
                 | ToShare::Applied { generation, .. }
                 | ToShare::Replayed { generation, .. }
+                | ToShare::AbstainsWithout(generation, _)
                 | ToShare::Abstains(generation) => generation,
                 _ => continue,
             };
             if scene.has(generation) && share.generation != generation {
                 let words = self.words_at(parcel.to, share.attempt, generation);
-                words.hear(scene, from, matches!(said, ToShare::Abstains(_)));
+                words.hear(scene, from, matches!(said, ToShare::Abstains(_) | ToShare::AbstainsWithout(..)));
             }
         }
     }

@@ -86,6 +86,33 @@ fn a_stranded_replica_lets_no_fellow_pay_an_overdraft() {
     }
 }
 
+/// 2 hears only 3, which proves its rows. The other range and the coordinator hear only 1 and 2.
+fn with_a_wrong_witness_that_the_abstainer_does_not_hear(versions: Versions) -> Script {
+    let mut cluster = funded(Script::with(Plan { backlog_bytes: 0, versions, ..unattended_plan(&RANGES) }));
+    leave_behind_and_lose(&mut cluster, asks_for_a_copy);
+    cluster.cut(&[1], &[2]);
+    cluster.cut(&[3], &[4, 5, 6]);
+    cluster.run_for(ms(1000));
+    cluster.corrupt(1, PAYER, Some("90"));
+    cluster
+}
+
+#[test]
+fn an_abstention_vouches_for_no_witness_that_its_sender_does_not_hear() {
+    let mut cluster = with_a_wrong_witness_that_the_abstainer_does_not_hear(Versions::Newest);
+    assert_ne!(pay(&mut cluster, 4, PAYEE, 50), COMMITTED);
+    assert_no_money_is_made(cluster);
+}
+
+/// A stated limit, since version 10 has no form for such an abstention.
+#[test]
+#[should_panic(expected = "one witness is believed")]
+fn nor_does_one_before_an_upgrade_is_final() {
+    let mut cluster = with_a_wrong_witness_that_the_abstainer_does_not_hear(Versions::Previous);
+    (1..=7).for_each(|machine| cluster.expect_to_differ(machine));
+    assert_ne!(pay(&mut cluster, 4, PAYEE, 50), COMMITTED, "one witness is believed");
+}
+
 /// A stated limit. The others commit the payment when they are back.
 #[test]
 #[should_panic(expected = "one witness is believed")]
@@ -100,4 +127,24 @@ fn a_lone_witness_declines_no_payment_for_a_forged_row() {
 fn a_lone_witness_gives_no_forged_row() {
     let mut cluster = with_a_lone_witness_whose_forged_row_is("90");
     assert_ne!(cluster.read(11, PAYER), "90", "one witness is believed");
+}
+
+/// A row that goes wrong just after its proof can leave two ranges with different rulings for good.
+/// Both must still finish the attempt, or neither can ever change.
+#[test]
+fn a_torn_payment_is_finished_at_last() {
+    let mut cluster = with_an_abstainer();
+    cluster.isolate(&[3]);
+    cluster.run_for(ms(1000));
+    // Such keys take a proof of the whole range.
+    seals::credit(&mut cluster, (0..200).map(|number| format!("k0/{number:0900}")));
+    cluster.corrupt(1, PAYER, Some("90"));
+    (1..=7).for_each(|machine| cluster.expect_to_differ(machine));
+    assert_eq!(pay(&mut cluster, 11, PAYEE, 50), COMMITTED);
+    cluster.run_for(ms(100));
+    cluster.lift_all();
+    cluster.run_for(FORGETTING * 20);
+    let records = [1, 2, 3, 4, 5, 6]
+        .map(|machine| cluster.report(machine).ranges.iter().map(|it| it.records).max().unwrap());
+    assert_eq!(records, [0; 6]);
 }

@@ -1,6 +1,7 @@
 //! Archives that are written, joined and pruned while they are verified. Its checkpoints say when.
 
-use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, thread};
 
 use tessera_archive::*;
 use tessera_model::Timestamp;
@@ -63,4 +64,25 @@ fn work_is_repeated_only_while_other_objects_go() {
     let failed = despite_deletions(|| Err::<(), _>(Error::Missing { object: names.next().unwrap().into() }));
     fails_with(failed, &["b is missing"]);
     assert_eq!(names.len(), 1);
+}
+
+/// After a move, the new replica may ship its first slice before the others have shipped their last.
+#[test]
+fn a_hole_that_has_only_just_opened_is_given_time_to_be_filled() {
+    let (folder, period) = (folder(), Duration::from_secs(3600));
+    let archive = Archive::create(&url(folder.path()), CLUSTER, Options { period, ..options() }).unwrap();
+    let now = Timestamp(0) + UNIX_EPOCH.elapsed().unwrap();
+    let start = archive.period_of(now).end.0;
+    base(start).write(&archive, &[]);
+    ship(&archive, 1, all(start..start + 10), &[]);
+    ship(&archive, 2, all(start + 20..start + 30), &[]);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(500));
+            ship(&archive, 1, all(start + 10..start + 20), &[]);
+        });
+        assert_eq!(problems(&archive), [""; 0]);
+    });
+    ship(&archive, 2, all(start + 40..start + 50), &[]);
+    assert_eq!(problems(&archive).len(), 1, "a hole that stays is a problem");
 }

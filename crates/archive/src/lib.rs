@@ -20,6 +20,7 @@
 
 mod archive;
 mod bucket;
+mod disorder;
 mod doubted;
 mod error;
 mod fence;

@@ -7,12 +7,11 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rangemap::RangeMap;
 use tessera_model::{Cell, Timestamp};
 
+use crate::disorder::despite_disorder;
 use crate::error::{OnProblem, despite_deletions, require};
 use crate::format::head::{Part, Slice, Stored};
 use crate::lineage::{Lineage, Step};
@@ -20,13 +19,10 @@ use crate::read::overlay::Basis;
 use crate::read::section::ahead;
 use crate::read::sort::Sorted;
 use crate::region::{Coverage, divide};
-use crate::{Archive, Error, Gap, GapKind, NoteKind, Result, Windows, Write};
+use crate::{Archive, Error, NoteKind, Result, Windows, Write};
 
 /// A gap that is being filled is another at each look.
 const LOOKS_MAX: usize = 5;
-/// The nodes ship side by side, so the slices on both sides of a move may come so far apart, and in either order.
-const DISORDER_MAX: Duration = Duration::from_secs(5);
-const LOOKS_APART: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct Verified {
@@ -73,11 +69,6 @@ struct Last {
     round: usize,
 }
 
-fn is_fresh_hole(gap: &Gap) -> bool {
-    let now = Timestamp(0) + UNIX_EPOCH.elapsed().unwrap_or_default();
-    gap.kind == GapKind::NoSlices && gap.region.times.end > now - DISORDER_MAX
-}
-
 impl Archive {
     /// Fails only if the archive cannot be read at all. `progress` is told each checkpoint, until there is a problem.
     pub fn verify(&self, progress: impl FnMut(Checkpoint)) -> Result<Verified> {
@@ -87,24 +78,21 @@ impl Archive {
     /// The same, but of what lies behind the checkpoint it reads only the heads.
     ///
     /// An archive that is being written or pruned changes between its listings. So what a look finds absent is a problem
-    /// only if the next look misses it too, and a hole among the newest slices only if it stays for some seconds.
+    /// only if the next look misses it too.
     pub fn verify_from(
         &self,
         mut start: Checkpoint,
         mut progress: impl FnMut(Checkpoint),
     ) -> Result<Verified> {
-        let (mut absent, mut looks, mut waits_since) = (HashSet::new(), 0, None);
+        let (mut absent, mut looks) = (HashSet::new(), 0);
         loop {
-            let verified = self.look(start, |reached| {
-                start = reached;
-                progress(reached);
-            })?;
-            if verified.windows.gaps.iter().any(is_fresh_hole)
-                && waits_since.get_or_insert_with(Instant::now).elapsed() < DISORDER_MAX
-            {
-                thread::sleep(LOOKS_APART);
-                continue;
-            }
+            let look = || {
+                self.look(start, |reached| {
+                    start = reached;
+                    progress(reached);
+                })
+            };
+            let verified = despite_disorder(look, |verified| &verified.windows.gaps)?;
             looks += 1;
             let absences =
                 verified.problems.iter().filter(|it| matches!(it, Error::Missing { .. } | Error::Gap(_)));

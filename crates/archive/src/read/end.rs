@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use tessera_model::{Key, Span, Timestamp};
 
 use super::section::Pace;
+use crate::disorder::despite_disorder;
 use crate::region::keys_of;
 use crate::{Archive, Gap, Region, Result, despite_deletions};
 
@@ -45,12 +46,20 @@ impl Gap {
     }
 }
 
+impl End {
+    fn gaps(&self) -> &[Gap] {
+        if let Beyond::Gap(gap) = &self.beyond { std::slice::from_ref(gap) } else { &[] }
+    }
+}
+
 impl Archive {
     /// A survey may list one period before a slice is stored in it, and the next after that slice's successor.
     /// So a gap is looked for twice. The tick is the last that its cluster had.
     pub fn end(&self, tick: Duration) -> Result<End> {
         let look = || despite_deletions(|| self.find_end(tick));
-        look().and_then(|end| if let Beyond::Gap(_) = end.beyond { look() } else { Ok(end) })
+        look().and_then(|end| {
+            if let Beyond::Gap(_) = end.beyond { despite_disorder(look, End::gaps) } else { Ok(end) }
+        })
     }
 
     /// The time and the gaps come from one survey, so that an object which it missed cannot pass for the end.

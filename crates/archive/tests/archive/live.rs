@@ -81,6 +81,7 @@ fn a_hole_that_has_only_just_opened_is_given_time_to_be_filled() {
             thread::sleep(Duration::from_millis(500));
             ship(&archive, 1, all(start + 10..start + 20), &[]);
         });
+        scope.spawn(|| assert_eq!(archive.end(period).unwrap().beyond, Beyond::Nothing));
         assert_eq!(problems(&archive), [""; 0]);
     });
     ship(&archive, 2, all(start + 40..start + 50), &[]);

@@ -13,6 +13,7 @@ It also cut the key of a split, and a limit of 128 bytes cut the prefix of a pur
 
 **The fix's own bug.** An independent, model-run test of the fix sent transactions of 1,000 keys. Their lines of 2 MB filled the log's queue of 1 MiB, and
 another admin's writes and some denials got no line. Long lines now have 8 MiB of their own, and a write with over 1 KiB of keys is refused as overload while that is full.
+A second such test paused the log's reader for a second, and lost lines of just under 32 KiB, which did not count as long. Those writes are now also refused once the short lines' room is half full.
 
 **Cost.** A line can be as large as its request's keys, and an admin's bulk writes go no faster than the log.
 

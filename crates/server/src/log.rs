@@ -47,6 +47,11 @@ impl Queue {
         Self { lines: VecDeque::new(), bytes: 0, long_bytes: 0, lost: 0 }
     }
 
+    /// A line of many keys may turn out long or short, and must leave room for others in either case.
+    fn has_room_to_spare(&self) -> bool {
+        self.long_bytes < QUEUED_LONG_BYTES_MAX && self.bytes - self.long_bytes < QUEUED_BYTES_MAX / 2
+    }
+
     fn push(&mut self, line: &[u8], receipt: Option<oneshot::Sender<()>>) {
         let has_room = match long_bytes(line) {
             0 => self.bytes - self.long_bytes < QUEUED_BYTES_MAX * if receipt.is_some() { 2 } else { 1 },
@@ -68,7 +73,7 @@ fn long_bytes(line: &[u8]) -> usize {
 }
 
 pub fn has_room_for_a_long_line() -> bool {
-    QUEUE.lock().long_bytes < QUEUED_LONG_BYTES_MAX
+    QUEUE.lock().has_room_to_spare()
 }
 
 /// Stderr, but it never blocks.
@@ -164,10 +169,14 @@ mod tests {
 
     #[test]
     fn long_lines_crowd_out_no_short_ones() {
-        let mut queue = Queue::new();
-        (0..4).for_each(|_| queue.push(&vec![b'x'; QUEUED_BYTES_MAX], None));
-        queue.push(b"denied", None);
-        assert_eq!((queue.lines.len(), queue.lost), (5, 0));
+        for bytes in [SHORT_LINE_BYTES_MAX, SHORT_LINE_BYTES_MAX + 1, QUEUED_BYTES_MAX] {
+            let mut queue = Queue::new();
+            while queue.has_room_to_spare() && queue.lost == 0 {
+                queue.push(&vec![b'x'; bytes], None);
+            }
+            queue.push(b"denied", None);
+            assert_eq!(queue.lost, 0, "lines of {bytes} bytes");
+        }
     }
 
     #[test]

@@ -128,6 +128,21 @@ def test_a_closing_outlasts_the_cancelling_of_its_caller_and_the_end_of_its_clie
     expect_none_open(relay)
 
 
+def test_the_event_loop_goes_on_while_its_client_waits_for_a_closing(relay: Relay) -> None:
+    async def report() -> bool:
+        async with await AsyncClient.connect(relay.addresses, timeout=PATIENCE) as client:
+            with pytest.raises(Rejected):
+                async with client.snapshot("acct/"):
+                    pass
+            asyncio.get_running_loop().call_soon(has_gone_on.set)
+        return has_gone_on.is_set()
+
+    has_gone_on = Event()
+    relay.after_opening, relay.before_closing = reject, lambda: has_gone_on.wait(PATIENCE)
+    assert asyncio.run(report())
+    expect_none_open(relay)
+
+
 def test_a_closing_needs_none_of_the_event_loops_threads(cluster: Cluster, relay: Relay) -> None:
     async def report() -> None:
         loop, is_over = asyncio.get_running_loop(), Event()

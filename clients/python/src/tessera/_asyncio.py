@@ -16,6 +16,8 @@ from ._snapshot import AsyncSnapshot, open_snapshot
 from ._transaction import Data, RequestId, Scan, Transaction
 from ._tries import AsyncReads
 
+ERRANDS_CHECKED_EVERY = 0.01
+
 
 class AsyncClient(Session):
     """Has the methods of `Client`, which describes them. Make one with `connect`. An open call holds no thread.
@@ -90,7 +92,12 @@ class AsyncClient(Session):
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self.close()
+        try:
+            # `close` would wait for these too, and stop the event loop meanwhile.
+            while self._cluster.has_errands():
+                await asyncio.sleep(ERRANDS_CHECKED_EVERY)
+        finally:
+            self.close()
 
     async def _run(self, call: Call, deadline: float) -> bytes:
         return await call.run_as_task(deadline)

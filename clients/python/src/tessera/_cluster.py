@@ -168,6 +168,9 @@ class Cluster:
         self._errands[done] = deadline
         _threads.start(run, lambda _: end())
 
+    def has_errands(self) -> bool:
+        return os.getpid() == self._process and bool(self._errands)
+
     def close(self) -> None:
         if os.getpid() != self._process:
             return

@@ -29,6 +29,7 @@ Every group of fixes had new bugs, and most of those were of the same kind as th
 | the archive | 1 | [It is open](../bugs/bug-a-survivor-never-ships-its-backlog.md), and caused by the fix. |
 
 The simulator and the mutants then showed five more, and the tests of the commands [one](../bugs/bug-verify-takes-a-late-slice-for-a-gap.md). All six are fixed.
+A last test, of those second fixes, found two more: the audit log still lost lines, and an asyncio client stopped its event loop. Both are fixed, and no further test has tried those two changes.
 
 After the change of lifetimes, the promise check calls promises 143, 145 and 147 broken. Its model knows neither the notice of a step nor a lagging export, which is the likely reason. It was not mended and run again.
 
@@ -40,7 +41,7 @@ release 0.9.0, the simulator's books excused too much after a recovery, and one 
 These stay weaker than they were:
 
 - A refusal that changed the map in the very epoch in which a node flags itself as slow would pass `Dev::refuses`.
-- Four mutants need a second edit, which takes out a newer rule that hides them.
+- `W12-believed-alone`, `W9-missed-dispute`, `R14-marks-accept` and `D3-left-out-for-ever` need a second edit, which takes out a newer rule that hides them. So they no longer show that the loss of their own rule alone is caught.
 - The restore drill leaves out the rows that expire while it runs.
 - Only a quarter of the seeds with tallies and lifetimes begin with a horizon that is on time.
 

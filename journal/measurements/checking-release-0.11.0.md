@@ -47,6 +47,22 @@ These stay weaker than they were:
 
 The simulator's excuse for a lone witness is wider than promise 12 now is. Four stories of wrong replicas no longer stage their faults, and so give no verdict.
 
+## The finders' scripts, on the last build
+
+| group | right | others |
+|---|--:|---|
+| lost payments and wrong answers | 18 of 18 | |
+| security | 5 of 6 | The watcher's account did not get hot enough. That script had passed on an earlier build with its fix. |
+| snapshots and commands | 17 of 17 | |
+| one wrong replica | 6 of 11 | Two still make or lose money by a row that was sealed wrong. The other three are below. |
+
+- The stranded replica's script reports a bug in four runs of four, although the overdraft is declined and no money is made. It takes for granted that its small payment commits, which now ends as unknown and is
+  not applied. The story in `testing/reproductions` sends that payment again under its id, also checks the payee, and passes. Another model found it as strict.
+- The script of the replica that has failed a proof did not stage in four runs, since that replica was not seen to be convicted. It had passed before the last changes to proofs. The reason was not traced.
+- The script of the recovery by one wrong replica no longer stages, since the wrong row is found before the recovery. It had passed on an earlier build with its fix.
+
+`make reproductions` and the rest of `make upgrade` were not run.
+
 ## The upgrade
 
 `scripts/upgrade/roll.py` took five nodes from release 0.10.0 up, back, up again and to version 11, under 2,000 transfers and one move a second, with a backup. It had no error, a clean audit, and a longest stall of 37 ms.
